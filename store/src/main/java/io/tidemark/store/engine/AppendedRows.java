@@ -37,10 +37,36 @@ public record AppendedRows(List<Appended> rows, long through) {
   }
 
   /**
-   * Reads those after one sequence number, and up to another at most. The engine gives them in key
-   * order, so the span is halved whenever they outgrow {@code mostBytes}.
+   * Reads those after one sequence number, and up to another at most. The span is shortened if they
+   * outgrow {@code mostBytes}, but not to less than one transaction.
    */
   public static AppendedRows read(View state, long after, long limit, long mostBytes) {
+    try (Cursor inOrder = state.scanInCommitOrder(after, limit).orElse(null)) {
+      return inOrder == null
+          ? readAndSort(state, after, limit, mostBytes)
+          : readInOrder(inOrder, limit, mostBytes);
+    }
+  }
+
+  private static AppendedRows readInOrder(Cursor cursor, long limit, long mostBytes) {
+    List<Appended> rows = new ArrayList<>();
+    for (long bytes = 0; cursor.next(); ) {
+      var row = new Appended(cursor.key(), cursor.value());
+      if (RequestKeys.RESULTS.contains(row.key)) {
+        continue;
+      }
+      bytes += row.bytes();
+      if (bytes > mostBytes && !rows.isEmpty() && rows.getFirst().seqno() < row.seqno()) {
+        rows.removeIf(each -> each.seqno() == row.seqno());
+        return new AppendedRows(rows, row.seqno() - 1);
+      }
+      rows.add(row);
+    }
+    return new AppendedRows(rows, limit);
+  }
+
+  /** Segments give their rows in key order, so the span is halved whenever those take too much. */
+  private static AppendedRows readAndSort(View state, long after, long limit, long mostBytes) {
     List<Appended> rows = new ArrayList<>();
     long through = limit;
     long bytes = 0;

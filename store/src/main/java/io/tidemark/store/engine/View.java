@@ -5,6 +5,7 @@ import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Versioned;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One committed version of the store. Thread-safe. Keys are stored keys; see {@code Space}. */
@@ -46,6 +47,19 @@ public interface View extends AutoCloseable {
    */
   default Cursor scanAppended(ScanRange range, long after, long through) {
     return FilteredRows.appended(scan(range), after, through);
+  }
+
+  /**
+   * All rows that were appended in such a span, in commit order, at the cost of those rows alone.
+   * Empty unless they lie in that order, as they do in the record's files.
+   */
+  default Optional<Cursor> scanInCommitOrder(long after, long through) {
+    return Optional.empty();
+  }
+
+  /** The record's files that this version has whole, oldest first. Each follows the last. */
+  default List<RecordFileId> recordFiles() {
+    return List.of();
   }
 
   /** All rows of a section, for a caller that reads them to the end and will not be back. */

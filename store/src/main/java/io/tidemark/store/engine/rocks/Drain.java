@@ -13,6 +13,8 @@ import io.tidemark.store.engine.rocks.cache.LargeValueCache;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.read.ReadState;
+import io.tidemark.store.engine.rocks.recordfile.NewRows;
+import io.tidemark.store.engine.rocks.recordfile.RecordWriter;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoSpill;
 import io.tidemark.store.engine.rocks.upkeep.DeadBytes;
@@ -41,11 +43,20 @@ final class Drain implements AutoCloseable {
   private final LargeValueCache large;
   private final Frontiers frontiers;
   private final DeadBytes deadBytes;
-  private Coalescer coalescer = new Coalescer();
-  private Coalescer spare = new Coalescer();
+  private final RecordWriter record;
+  private Coalescer coalescer;
+  private Coalescer spare;
   private @Nullable Ahead ahead;
 
-  Drain(HotCache hot, LargeValueCache large, Frontiers frontiers, DeadBytes deadBytes) {
+  Drain(
+      HotCache hot,
+      LargeValueCache large,
+      Frontiers frontiers,
+      DeadBytes deadBytes,
+      RecordWriter record) {
+    this.record = record;
+    this.coalescer = new Coalescer(new NewRows(record::filesAfter));
+    this.spare = new Coalescer(new NewRows(record::filesAfter));
     this.deadBytes = deadBytes;
     this.hot = hot;
     this.large = large;
@@ -76,6 +87,7 @@ final class Drain implements AutoCloseable {
    */
   List<TxBatch> take(List<TxBatch> piece, long mostBytes) {
     List<TxBatch> taken = piece.subList(0, fill(piece, mostBytes));
+    record.append(coalescer.appended());
     // Now, or the cache would take in each value that the piece is about to replace.
     large.advance(taken.getLast().lastSeqno());
     return taken;
@@ -95,7 +107,9 @@ final class Drain implements AutoCloseable {
   void forgetAhead() {
     if (ahead != null) {
       ahead = null;
-      spare = new Coalescer(); // The decoder may still be filling the old one.
+      spare =
+          new Coalescer(
+              new NewRows(record::filesAfter)); // The decoder may still be filling the old one.
     }
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.EngineStats;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.buffer.Layer;
@@ -31,6 +32,7 @@ import io.tidemark.store.engine.rocks.read.RocksView;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
+import io.tidemark.store.engine.rocks.recordfile.RecordWriter;
 import io.tidemark.store.engine.rocks.requests.FamilyFilter;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.requests.RememberedFilter;
@@ -67,6 +69,7 @@ final class OpenState implements AutoCloseable {
   private final KeySurvey survey;
   private final Retention retention;
   private final Expiry expiry;
+  private final RecordWriter record;
   private final ReadStates states;
   private final Flusher flusher;
   private final Drain drain;
@@ -106,7 +109,8 @@ final class OpenState implements AutoCloseable {
     frontiers = new Frontiers(database.live(), undated, appended, remembered);
     retention = new Retention(options, pinned, head.oldest());
     RecordSegments segments = new RecordSegments(database.live(), lastFlush, bufferBytes);
-    expiry = new Expiry(database, segments);
+    record = new RecordWriter(database, head.position().seqno());
+    expiry = new Expiry(database, segments, record::retire);
 
     hot = new HotCache(Tuning.hotCacheBytes(options.memoryBytes()), head.position().seqno());
     large =
@@ -114,10 +118,10 @@ final class OpenState implements AutoCloseable {
             Tuning.largeValueCacheBytes(options.memoryBytes()), head.position().seqno());
     survey = new KeySurvey(database.live(), hot);
     upkeep = new Upkeep(database, freeBytes, clock);
-    scrubber = new Scrubber(database, clock);
+    scrubber = new Scrubber(database, record.files(), clock);
     scrubber.noteMissingFiles();
-    diskUse = new DiskUse(database, clock);
-    drain = new Drain(hot, large, frontiers, new DeadBytes(database));
+    diskUse = new DiskUse(database, record.files(), clock);
+    drain = new Drain(hot, large, frontiers, new DeadBytes(database), record);
     states =
         new ReadStates(
             database,
@@ -125,10 +129,12 @@ final class OpenState implements AutoCloseable {
             large,
             frontiers,
             segments,
+            record.files(),
             head.position(),
             upkeep::noteCrowded,
             shortcuts);
-    flusher = new Flusher(database, lastFlush, states, segments, this::head, clock, bufferBytes);
+    flusher =
+        new Flusher(database, lastFlush, states, segments, record, this::head, clock, bufferBytes);
     seeHorizon();
     survey.start();
     undated.survey(database.live(), estimatedKeys(Column.UNDATED));
@@ -152,12 +158,22 @@ final class OpenState implements AutoCloseable {
     return database;
   }
 
+  void noteDamage(EngineException found) {
+    if (!record.files().noteDamage(found)) {
+      database.noteDamage(found);
+    }
+  }
+
   boolean lacksForgottenPayments() {
     return lacksForgottenPayments;
   }
 
   Scrubber scrubber() {
     return scrubber;
+  }
+
+  RecordWriter record() {
+    return record;
   }
 
   Upkeep upkeep() {
@@ -202,6 +218,7 @@ final class OpenState implements AutoCloseable {
         upkeep.noteWritten(batch.payload().length);
       }
     }
+    record.expect(fresh);
     try {
       applyPieces(Drain.split(fresh, pieceBytes));
     } finally {
@@ -260,6 +277,17 @@ final class OpenState implements AutoCloseable {
     states.reclaimed(writes.build(position().seqno(), clock.millis()), 0);
   }
 
+  /** The damaged files of the record. If the open one is among them, it is finished first. */
+  List<RecordFileId> damagedRecordFiles() {
+    if (record.files().damage().isPresent()) {
+      Layer.Builder writes = new Layer.Builder(flusher.withRoom());
+      record.cutIfDamaged(writes);
+      states.reclaimed(writes.build(position().seqno(), clock.millis()), 0);
+      flusher.flush();
+    }
+    return record.files().damaged();
+  }
+
   void maintain() {
     flusher.dropExpiredFiles();
     reclaim();
@@ -272,7 +300,7 @@ final class OpenState implements AutoCloseable {
     long historyBytes = Retention.bytesOf(states.current().runs());
     long diskBytes = database.sum("total-sst-files-size") + database.sum("total-blob-file-size");
     return new EngineStats(
-        diskBytes,
+        diskBytes + record.files().bytes(),
         historyBytes,
         database.cachedBytes()
             + hot.sizeBytes()
@@ -328,8 +356,8 @@ final class OpenState implements AutoCloseable {
     }
   }
 
-  private StateHeader head() {
-    return new StateHeader(position(), oldest());
+  StateHeader head() {
+    return new StateHeader(position(), oldest(), position().seqno() > record.filesAfter());
   }
 
   private void requireReserve() {

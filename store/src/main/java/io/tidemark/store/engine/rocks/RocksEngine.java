@@ -10,6 +10,7 @@ import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.EngineStats;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.View;
@@ -19,8 +20,11 @@ import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.engine.rocks.read.Shortcut;
+import io.tidemark.store.engine.rocks.recordfile.FileBytes;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -99,7 +103,26 @@ public final class RocksEngine implements Engine {
    * repair it.
    */
   public Optional<EngineException> damage() {
-    return state.database().damage();
+    return state.database().damage().or(state.record().files()::damage);
+  }
+
+  /**
+   * The files of the record that are damaged, unless the rest of the state is too. Each can be made
+   * again by itself, and given to {@link #replaceRecordFile}.
+   */
+  public synchronized List<RecordFileId> damagedRecordFiles() {
+    requireOpen();
+    return state.database().damage().isPresent() ? List.of() : state.damagedRecordFiles();
+  }
+
+  /** Moves a sound file, on the same disk, into the place of a damaged one. */
+  public void replaceRecordFile(RecordFileId id, Path sound) throws IOException {
+    state.record().files().replace(id, sound);
+  }
+
+  /** The file of the record that follows a sequence number, unchecked. It may have no bytes. */
+  public FileBytes recordFileAfter(long seqno) {
+    return state.record().files().copyAfter(seqno);
   }
 
   /**
@@ -112,7 +135,7 @@ public final class RocksEngine implements Engine {
 
   /** Takes note of damage that was found in a checkpoint, whose files are the state's own. */
   public void noteDamage(EngineException found) {
-    state.database().noteDamage(found);
+    state.noteDamage(found);
   }
 
   /** The state's files, for others to read around their damage. */
@@ -127,7 +150,10 @@ public final class RocksEngine implements Engine {
       public Page read(Wanted wanted) {
         OpenState open = state;
         return StoredPage.read(
-            open.database(), wanted, () -> new Reach(open.flusher().flushed(), open.position()));
+            open.database(),
+            open.record()::files,
+            wanted,
+            () -> new Reach(open.flusher().flushed(), open.position()));
       }
     };
   }
@@ -167,7 +193,7 @@ public final class RocksEngine implements Engine {
   /** Makes all that was loaded the durable state at a position, with no history before it. */
   public synchronized void finishLoad(TxId position) {
     var _ = flush();
-    state.database().write(new StateHeader(position, position)::put);
+    state.database().write(new StateHeader(position, position, state.head().hasRecordFiles())::put);
     state.database().flush();
     // The caches and the read state know only the position that they were opened at.
     closed = true;
@@ -180,6 +206,7 @@ public final class RocksEngine implements Engine {
   public synchronized void maintain() {
     requireOpen();
     state.database().paceDeletes(freeBytes.getAsLong() > AMPLE_BYTES);
+    state.record().deleteSome(freeBytes.getAsLong() <= AMPLE_BYTES);
     pinnedStates.releaseBelow(
         freeBytes.getAsLong() > AMPLE_BYTES ? oldestPinned.getAsLong() : Long.MAX_VALUE);
     state.maintain();
@@ -241,14 +268,21 @@ public final class RocksEngine implements Engine {
       open = state;
       open.flusher().hurry();
     }
-    open.flusher().betweenFlushes(() -> open.database().checkpoint(target));
+    List<Runnable> copies = new ArrayList<>();
+    open.flusher()
+        .betweenFlushes(
+            () -> {
+              open.database().checkpoint(target);
+              copies.add(open.record().linkInto(target));
+            });
+    copies.forEach(Runnable::run);
     return Checkpoints.headOf(target).position();
   }
 
   @Override
   public TxId verifiedCheckpoint(Path target, Predicate<Path> isCopied) {
-    Database source = state.database();
-    Optional<EngineException> known = source.damage();
+    OpenState source = state;
+    Optional<EngineException> known = damage();
     if (known.isPresent()) {
       throw new EngineException(EngineException.Kind.DAMAGED, "the state is damaged", known.get());
     }

@@ -6,6 +6,7 @@ import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -13,6 +14,7 @@ import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
+import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -32,40 +34,59 @@ final class StoredPage {
   }
 
   static DamagedState.Page read(
-      Database database, DamagedState.Wanted wanted, Supplier<DamagedState.Reach> reach) {
-    return read(database, database.live(), wanted, reach);
+      Database database,
+      Supplier<RecordFiles> files,
+      DamagedState.Wanted wanted,
+      Supplier<DamagedState.Reach> reach) {
+    return read(database, database.live(), files, wanted, reach);
   }
 
   /** The same, with the column's records from a given source. */
   static DamagedState.Page read(
       Database database,
       RecordSource records,
+      Supplier<RecordFiles> files,
       DamagedState.Wanted wanted,
       Supplier<DamagedState.Reach> reach) {
     boolean isFrozen = Family.ofKey(wanted.from().array()) == Family.REQUESTS;
     long floorMillis = isFrozen ? Expiry.storedFloorMillis(database) : 0;
     var least = reach.get().least();
     var page = new StoredPage(wanted);
-    page.scan(database.live(), records);
+    page.scan(database.live(), records, files);
     return new DamagedState.Page(
         page.rows, page.next, new DamagedState.Reach(least, reach.get().most()), floorMillis);
   }
 
-  private void scan(RecordReader stored, RecordSource records) {
+  private void scan(RecordReader stored, RecordSource records, Supplier<RecordFiles> files) {
     byte[] from = wanted.from().array();
     Column column = Column.ofKey(from);
-    RecordSource source =
-        column == Column.RECORD
-            ? RecordSegments.salvaged(stored).in(records, wanted.after(), wanted.through())
-            : records;
+    var range = ScanRange.forward(from, new byte[] {from[0], (byte) 0xFF});
     try {
-      source.scan(column, from, new byte[] {from[0], (byte) 0xFF}, false, this::take);
+      if (column == Column.RECORD) {
+        scanRecord(stored, records, files.get(), range);
+      } else {
+        records.scan(column, range, false, this::take);
+      }
       next = bytes < PAGE_BYTES ? null : next;
     } catch (EngineException e) {
       if (next == null) {
         throw e;
       }
     }
+  }
+
+  private void scanRecord(
+      RecordReader stored, RecordSource records, RecordFiles files, ScanRange range) {
+    long inSegments = Math.min(wanted.through(), files.after());
+    files.scan(
+        range,
+        wanted.after(),
+        wanted.through(),
+        earlier ->
+            RecordSegments.salvaged(stored)
+                .in(records, wanted.after(), inSegments)
+                .scan(Column.RECORD, range, false, earlier),
+        this::take);
   }
 
   private boolean take(byte[] key, byte[] stored) {

@@ -8,13 +8,16 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.ReachFile;
 import io.tidemark.store.engine.rocks.files.SoundTables;
 import io.tidemark.store.engine.rocks.files.StateFolder;
+import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The remains of a state that no engine can run on. It changes nothing in the folder. */
 public final class UnusableState implements DamagedState, AutoCloseable {
   private final Path folder;
   private @Nullable Database database;
+  private @Nullable RecordFiles recordFiles;
   private boolean wasRead;
   private boolean closed;
 
@@ -37,14 +40,14 @@ public final class UnusableState implements DamagedState, AutoCloseable {
       database = open();
     }
     try {
-      return StoredPage.read(database, wanted, this::reach);
+      return StoredPage.read(database, this::recordFiles, wanted, this::reach);
     } catch (EngineException e) {
       Column column = Column.ofKey(wanted.from().array());
       if (e.kind() != EngineException.Kind.DAMAGED || !SoundTables.canRead(column)) {
         throw e;
       }
       try (var tables = new SoundTables(database, column)) {
-        return StoredPage.read(database, tables, wanted, this::reach);
+        return StoredPage.read(database, tables, this::recordFiles, wanted, this::reach);
       }
     }
   }
@@ -56,6 +59,7 @@ public final class UnusableState implements DamagedState, AutoCloseable {
     if (!wasRead && database != null) {
       database.close();
       database = null;
+      recordFiles = null;
     }
     wasRead = false;
   }
@@ -65,6 +69,13 @@ public final class UnusableState implements DamagedState, AutoCloseable {
     closed = true;
     wasRead = false;
     rest();
+  }
+
+  private RecordFiles recordFiles() {
+    if (recordFiles == null) {
+      recordFiles = RecordFiles.salvaged(Objects.requireNonNull(database), reach().least().seqno());
+    }
+    return recordFiles;
   }
 
   private Database open() {

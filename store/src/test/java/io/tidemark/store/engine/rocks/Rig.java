@@ -49,6 +49,9 @@ public final class Rig implements AutoCloseable {
   public volatile long freeBytes = Long.MAX_VALUE;
   public long term = 1;
 
+  /** Whether new batches are dated, which sends their appended rows to the record's files. */
+  public boolean isDated;
+
   private final Set<Shortcut> shortcuts;
 
   public Rig(Path folder, EngineOptions options) {
@@ -117,7 +120,11 @@ public final class Rig implements AutoCloseable {
   /** One transaction, applied to the model only. */
   public TxBatch prepare(Consumer<BatchWriter> writes) {
     BatchWriter writer = new BatchWriter();
-    writer.begin(term, model.position().seqno() + 1, nowMillis);
+    if (isDated) {
+      writer.beginDated(term, model.position().seqno() + 1, nowMillis, false);
+    } else {
+      writer.begin(term, model.position().seqno() + 1, nowMillis);
+    }
     writes.accept(writer);
     writer.endTransaction();
     TxBatch batch = writer.seal();

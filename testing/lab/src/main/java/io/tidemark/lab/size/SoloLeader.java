@@ -94,6 +94,12 @@ final class SoloLeader implements Sequencer.Output<Boolean>, AutoCloseable {
     batchBytes += batch.payload().length;
   }
 
+  /** As on a node of a new cluster, so that the engine uses the same formats. */
+  @Override
+  public boolean keepsDatesInOrder() {
+    return true;
+  }
+
   @Override
   public void outcome(Boolean token, Outcome outcome) {
     if (outcome instanceof Outcome.Refused(TidemarkException error) && !error.code().retryable()) {

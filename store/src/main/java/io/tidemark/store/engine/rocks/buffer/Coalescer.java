@@ -7,6 +7,7 @@ import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.engine.rocks.recordfile.NewRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -20,13 +21,23 @@ public final class Coalescer {
   private final Map<Bytes, TableWrites> tables = new HashMap<>();
   private final List<TableWrites> tablesOfBatch = new ArrayList<>();
   private final List<TableWrites> inOrder = new ArrayList<>();
+  private final NewRows appended;
   private int[] slots = {};
+
+  /** It leaves out the rows that {@code appended} takes. */
+  public Coalescer(NewRows appended) {
+    this.appended = appended;
+  }
+
+  public NewRows appended() {
+    return appended;
+  }
 
   /** Takes the first batches, until they need about this much memory, and returns how many. */
   public int fill(List<TxBatch> batches, long mostBytes) {
     clear();
     int count = 0;
-    for (long bytes = 0; count < batches.size() && bytes < mostBytes; count++) {
+    for (long bytes = 0; count < batches.size() && bytes + appended.bytes() < mostBytes; count++) {
       bytes += add(batches.get(count));
     }
     link();
@@ -53,6 +64,7 @@ public final class Coalescer {
   public void clear() {
     tables.values().forEach(TableWrites::clear);
     inOrder.clear();
+    appended.clear();
   }
 
   private long add(TxBatch batch) {
@@ -62,7 +74,9 @@ public final class Coalescer {
       if (reader.spaceIndex() == tablesOfBatch.size()) {
         tablesOfBatch.add(tableOf(reader.keyArray()));
       }
-      bytes += tablesOfBatch.get(reader.spaceIndex()).add(batch.term(), reader);
+      if (!appended.takes(batch.term(), reader)) {
+        bytes += tablesOfBatch.get(reader.spaceIndex()).add(batch.term(), reader);
+      }
     }
     return bytes;
   }

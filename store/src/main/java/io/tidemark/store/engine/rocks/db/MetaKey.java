@@ -22,6 +22,12 @@ public enum MetaKey {
   OWNERS('O'),
   /** The last flush that kept those filters, and the first segment for which they speak. */
   OWNERS_COVERED('o'),
+  /** One finished file of the record, under its number. */
+  RECORD_FILE('R'),
+  /** How much of the record's open file is durable. It is absent until the files have begun. */
+  OPEN_RECORD_FILE('Q'),
+  /** As {@link #OWNERS}, for a group of the record's files. */
+  FILE_OWNERS('W'),
   /** The bytes of big values that writes have ever replaced, under a column's name. */
   DEAD_BYTES('x'),
   /** The same count as it was when the last compaction of that whole column began. */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.PerfContext;
 import org.rocksdb.Range;
@@ -114,19 +113,6 @@ public final class RecordReader implements RecordSource {
   /** The reader of whatever has been written to the same database. */
   public RecordReader live() {
     return database.live();
-  }
-
-  /** Visits the records of {@link Column#META} of one kind. */
-  public void scanMeta(MetaKey kind, BiConsumer<byte[], byte[]> action) {
-    scan(
-        Column.META,
-        kind.key(),
-        kind.end(),
-        false,
-        (key, value) -> {
-          action.accept(key, value);
-          return true;
-        });
   }
 
   void free(RocksDB rocks) {

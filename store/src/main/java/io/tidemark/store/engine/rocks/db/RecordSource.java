@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.db;
 
 import io.tidemark.store.engine.ScanRange;
+import java.util.function.BiConsumer;
 
 /** Raw records in key order: those of RocksDB alone, or with the write buffers on top. */
 public interface RecordSource {
@@ -19,5 +20,18 @@ public interface RecordSource {
 
   default void scan(Column column, byte[] from, byte[] to, boolean cache, Visitor visitor) {
     scan(column, ScanRange.forward(from, to), cache, visitor);
+  }
+
+  /** Visits the records of {@link Column#META} of one kind. */
+  default void scanMeta(MetaKey kind, BiConsumer<byte[], byte[]> action) {
+    scan(
+        Column.META,
+        kind.key(),
+        kind.end(),
+        false,
+        (key, value) -> {
+          action.accept(key, value);
+          return true;
+        });
   }
 }

@@ -6,29 +6,37 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
 import org.jspecify.annotations.Nullable;
 
-/** The record that says how far the state has come and how far back its history reaches. */
-public record StateHeader(TxId position, TxId oldest) {
+/**
+ * The record that says how far the state has come and how far back its history reaches.
+ *
+ * @param hasRecordFiles until it has, the folder keeps the format of release 0.2.0
+ */
+public record StateHeader(TxId position, TxId oldest, boolean hasRecordFiles) {
   /** Covers everything in the folder: columns, keys, values and undo records. */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
+
+  private static final int FORMAT_WITHOUT_RECORD_FILES = 4;
 
   /** That of release 0.1.0, which only lacks columns. It becomes the newer at the first flush. */
   private static final int FIRST_FORMAT = 3;
 
   public static StateHeader decode(byte @Nullable [] stored) {
     if (stored == null) {
-      return new StateHeader(TxId.ZERO, TxId.ZERO);
+      return new StateHeader(TxId.ZERO, TxId.ZERO, false);
     }
     ByteReader in = new ByteReader(stored);
     long format = in.getNumber();
-    if (format != FORMAT && format != FIRST_FORMAT) {
+    if (format < FIRST_FORMAT || format > FORMAT) {
       throw new EngineException(
           EngineException.Kind.UNKNOWN_FORMAT,
-          "the stored state has format %d, and this release reads formats %d and %d"
+          "the stored state has format %d, and this release reads formats %d to %d"
               .formatted(format, FIRST_FORMAT, FORMAT),
           null);
     }
     return new StateHeader(
-        new TxId(in.getNumber(), in.getNumber()), new TxId(in.getNumber(), in.getNumber()));
+        new TxId(in.getNumber(), in.getNumber()),
+        new TxId(in.getNumber(), in.getNumber()),
+        format == FORMAT);
   }
 
   public static StateHeader read(RecordReader reading) {
@@ -36,7 +44,8 @@ public record StateHeader(TxId position, TxId oldest) {
   }
 
   public void put(AtomicWrites writes) {
-    ByteWriter out = new ByteWriter(64).putNumber(FORMAT);
+    ByteWriter out =
+        new ByteWriter(64).putNumber(hasRecordFiles ? FORMAT : FORMAT_WITHOUT_RECORD_FILES);
     out.putNumber(position.term()).putNumber(position.seqno());
     out.putNumber(oldest.term()).putNumber(oldest.seqno());
     writes.put(Column.META, MetaKey.HEAD.key(), out);

@@ -9,8 +9,10 @@ import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.Platform;
+import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.db.Tuning;
+import io.tidemark.store.engine.rocks.recordfile.FileList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 
 /** Looks into a database that nobody has open, and changes nothing. */
 public final class Checkpoints {
@@ -84,6 +87,23 @@ public final class Checkpoints {
     return files;
   }
 
+  /** Scans {@link Column#META}, forwards. */
+  private static RecordSource metaOf(RocksDB rocks, Path folder) {
+    return (_, range, _, visitor) -> {
+      try (RocksIterator records = rocks.newIterator()) {
+        records.seek(range.from());
+        while (records.isValid()
+            && range.compare(records.key(), range.to()) < 0
+            && visitor.visit(records.key(), records.value())) {
+          records.next();
+        }
+        records.status();
+      } catch (RocksDBException e) {
+        throw EngineFailures.of(e, folder);
+      }
+    };
+  }
+
   private static Contents open(Path folder) {
     try (Tuning tuning = new Tuning(EngineOptions.LEAST_MEMORY_BYTES);
         Options plain = new Options()) {
@@ -102,8 +122,10 @@ public final class Checkpoints {
       List<ColumnFamilyHandle> columns = new ArrayList<>();
       DBOptions options = tuning.database(false);
       try (RocksDB rocks = RocksDB.openReadOnly(options, folder.toString(), wanted, columns)) {
-        return new Contents(
-            StateHeader.decode(rocks.get(MetaKey.HEAD.key())), DataFiles.recorded(rocks, columns));
+        StateHeader head = StateHeader.decode(rocks.get(MetaKey.HEAD.key()));
+        Map<String, OptionalInt> files = DataFiles.recorded(rocks, columns);
+        files.putAll(FileList.read(metaOf(rocks, folder)).checksums());
+        return new Contents(head, files);
       }
     } catch (RocksDBException e) {
       throw EngineFailures.of(e, folder);

@@ -13,6 +13,7 @@ import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.record.RecordSegment;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.record.SegmentTally;
+import io.tidemark.store.engine.rocks.recordfile.RecordWriter;
 import io.tidemark.store.engine.rocks.undo.UndoMerge;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class Flush {
   private final Database database;
   private final RecordSegments segments;
+  private final RecordWriter record;
   private final long number;
   private final WriteBuffer buffer;
   private final ReadState sealed;
@@ -51,12 +53,14 @@ final class Flush {
   Flush(
       Database database,
       RecordSegments segments,
+      RecordWriter record,
       long number,
       WriteBuffer buffer,
       ReadState sealed,
       StateHeader head) {
     this.database = database;
     this.segments = segments;
+    this.record = record;
     this.number = number;
     this.buffer = buffer;
     this.sealed = sealed;
@@ -94,6 +98,7 @@ final class Flush {
     database.flush();
     staged.deleteOthers(database.folder());
     staged.ingest(database);
+    record.flushed();
     if (grownSegment != null) {
       segments.flushed(grownSegment);
     }
@@ -113,6 +118,7 @@ final class Flush {
 
   /** Sorts each column once, for its file or for the write, and for the undo run. */
   private void stage(AtomicWrites writes, ExecutorService helper) {
+    record.stage(head.position().seqno(), writes);
     UndoMerge undo = new UndoMerge(sealed.runs(), writes);
     SegmentTally segment = segments.next(number, Horizon.read(sealed::get).period());
     StagedFiles staged =

@@ -12,6 +12,7 @@ import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.files.ReachFile;
 import io.tidemark.store.engine.rocks.read.ReadStates;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
+import io.tidemark.store.engine.rocks.recordfile.RecordWriter;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +36,7 @@ public final class Flusher implements AutoCloseable {
   private final Database database;
   private final ReadStates states;
   private final RecordSegments segments;
+  private final RecordWriter record;
   private final Supplier<StateHeader> written;
   private final InstantSource clock;
   private final BufferPool buffers;
@@ -63,6 +65,7 @@ public final class Flusher implements AutoCloseable {
       long lastNumber,
       ReadStates states,
       RecordSegments segments,
+      RecordWriter record,
       Supplier<StateHeader> written,
       InstantSource clock,
       long bufferBytes) {
@@ -70,6 +73,7 @@ public final class Flusher implements AutoCloseable {
     this.number = lastNumber;
     this.states = states;
     this.segments = segments;
+    this.record = record;
     this.written = written;
     this.clock = clock;
     this.buffers = new BufferPool(bufferBytes);
@@ -171,7 +175,7 @@ public final class Flusher implements AutoCloseable {
 
   private void seal() {
     finish();
-    start(new Flush(database, segments, ++number, open, states.retain(), written.get()));
+    start(new Flush(database, segments, record, ++number, open, states.retain(), written.get()));
     open = buffers.take(this::freeLater);
     fullAt = 1;
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.KeyHash;
+import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.engine.Refusals;
@@ -21,6 +22,7 @@ import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.db.RefCount;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
+import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayList;
@@ -57,6 +59,7 @@ public final class ReadState implements RecordSource {
       HotCache hot,
       LargeValueCache large,
       Frontiers frontiers,
+      RecordFiles recordFiles,
       ReadWork work,
       BiConsumer<ReadState, List<Gaps.Gap>> gapsFound,
       ObjLongConsumer<ScanRange> crowded) {}
@@ -228,7 +231,7 @@ public final class ReadState implements RecordSource {
   long storedBytes(StateSection section) {
     Column column = Column.ofKey(section.from());
     return column == Column.RECORD
-        ? segments.storedBytes(snapshot, section)
+        ? segments.storedBytes(snapshot, section) + recordFiles().storedBytes(section)
         : snapshot.tableBytes(column, List.of(section.range()));
   }
 
@@ -244,6 +247,10 @@ public final class ReadState implements RecordSource {
 
   boolean takes(Shortcut shortcut) {
     return shared.shortcuts.contains(shortcut);
+  }
+
+  RecordFiles recordFiles() {
+    return shared.recordFiles;
   }
 
   Gaps gaps() {
@@ -272,6 +279,18 @@ public final class ReadState implements RecordSource {
   }
 
   private void scanRecord(
+      ScanRange range, long after, long through, boolean cache, RecordSource.Visitor visitor) {
+    long inSegments = Math.min(through, recordFiles().after());
+    recordFiles()
+        .scan(
+            range,
+            after,
+            Math.min(through, position.seqno()),
+            earlier -> scanSegments(range, after, inSegments, cache, earlier),
+            visitor);
+  }
+
+  private void scanSegments(
       ScanRange range, long after, long through, boolean cache, RecordSource.Visitor visitor) {
     boolean isFlushed = through <= storedSeqno || RecordSegments.endsBy(range, storedSeqno);
     RecordSource counted =
@@ -316,6 +335,9 @@ public final class ReadState implements RecordSource {
   private byte @Nullable [] read(Column column, byte[] key) {
     retainForRead();
     try {
+      if (column == Column.RECORD && Stamp.seqno(key, key.length) > recordFiles().after()) {
+        return recordFiles().get(key, position.seqno());
+      }
       BufferedRow recent = layers.find(column, key);
       if (recent == null) {
         return column == Column.RECORD ? segments.get(snapshot, key) : snapshot.get(column, key);

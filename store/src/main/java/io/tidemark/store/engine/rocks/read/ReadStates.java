@@ -10,6 +10,7 @@ import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.cache.LargeValueCache;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
+import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayDeque;
@@ -39,13 +40,14 @@ public final class ReadStates {
       LargeValueCache large,
       Frontiers frontiers,
       RecordSegments segments,
+      RecordFiles recordFiles,
       TxId position,
       ObjLongConsumer<ScanRange> crowded,
       Set<Shortcut> shortcuts) {
     this.database = database;
     this.shared =
         new ReadState.Shared(
-            shortcuts, hot, large, frontiers, new ReadWork(), this::handOn, crowded);
+            shortcuts, hot, large, frontiers, recordFiles, new ReadWork(), this::handOn, crowded);
     this.stored = ReadState.Stored.of(database, segments, position.seqno());
     this.current =
         new ReadState(

@@ -7,6 +7,7 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.FilteredRows;
 import io.tidemark.store.engine.NotInMemory;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
@@ -15,6 +16,7 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.undo.Retention;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +88,24 @@ public final class RocksView implements View {
   }
 
   @Override
+  public Optional<Cursor> scanInCommitOrder(long after, long through) {
+    long from = Math.max(after, retiredSeqno());
+    return from < state.recordFiles().after()
+        ? Optional.empty()
+        : Optional.of(
+            state
+                .recordFiles()
+                .inCommitOrder(from, Math.min(through, position.seqno()), this::requireKeptIfPast));
+  }
+
+  @Override
+  public List<RecordFileId> recordFiles() {
+    List<RecordFileId> files = state.recordFiles().within(retiredSeqno(), position.seqno());
+    requireKeptIfPast();
+    return files;
+  }
+
+  @Override
   public Cursor scanOnce(StateSection section) {
     if (section.family() == Family.RECORD) {
       return appended(section.range(), section.after(), section.through()).inLargestSlices();
@@ -101,14 +121,17 @@ public final class RocksView implements View {
     return state.storedBytes(section);
   }
 
+  private long retiredSeqno() {
+    return Horizon.read(this::get).retiredThrough().seqno();
+  }
+
   private AppendedCursor appended(ScanRange range, long after, long through) {
-    long retired = Horizon.read(this::get).retiredThrough().seqno();
     return new AppendedCursor(
         state,
         range,
-        Math.max(after, retired),
+        Math.max(after, retiredSeqno()),
         Math.min(through, position.seqno()),
-        isPast ? this::requireKept : () -> {});
+        this::requireKeptIfPast);
   }
 
   @Override
@@ -152,6 +175,12 @@ public final class RocksView implements View {
     ScanSlice slice = past.read(range, mostRows);
     requireKept();
     return slice;
+  }
+
+  private void requireKeptIfPast() {
+    if (isPast) {
+      requireKept();
+    }
   }
 
   /** Checked after reading, because reclaimed files vanish even from under a snapshot. */

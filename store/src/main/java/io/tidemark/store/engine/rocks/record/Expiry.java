@@ -13,6 +13,7 @@ import io.tidemark.store.engine.rocks.db.MetaKey;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Deletes what the committed {@link Horizon} has let go: request IDs, remembered keys and retired
@@ -28,11 +29,15 @@ public final class Expiry {
 
   private final Database database;
   private final RecordSegments segments;
+  private final ObjLongConsumer<AtomicWrites> retireFiles;
   private final Queue<Seen> waiting = new ArrayDeque<>();
   private volatile Horizon horizon = Horizon.FIRST;
   private volatile long frozenFloorMillis;
 
-  public Expiry(Database database, RecordSegments segments) {
+  /** {@code retireFiles} lets the record's files go up to a sequence number. */
+  public Expiry(
+      Database database, RecordSegments segments, ObjLongConsumer<AtomicWrites> retireFiles) {
+    this.retireFiles = retireFiles;
     this.database = database;
     this.segments = segments;
     frozenFloorMillis = storedFloorMillis(database);
@@ -85,6 +90,7 @@ public final class Expiry {
         deleteFiles(Column.RECORD, Bytes.ofLong(retired.getLast().number() + 1).array());
         segments.forget(retired, writes);
       }
+      retireFiles.accept(writes, passed.retiredThrough().seqno());
       waiting.remove();
     }
   }

@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.record;
 
 import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
@@ -21,11 +22,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: the write that lists a flush's rows also adds their owners to every group of their
  * segment. Release 0.2.0 ignores the filters, so they speak only for segments that were begun after
- * its last flush.
+ * its last flush. The record's files have filters of their own, to which each is a segment.
  */
-final class OwnerFilters {
+public final class OwnerFilters {
   /** The segment numbers from {@code first} up to but not including {@code end}. */
-  record Numbers(long first, long end) {}
+  public record Numbers(long first, long end) {}
 
   // All of these, and the hash, are part of the stored format.
   private static final int LEVELS = 5;
@@ -35,14 +36,24 @@ final class OwnerFilters {
   private static final int PROBES = 3;
 
   private final RecordReader stored;
+  private final MetaKey kind;
   private final long firstCovered;
 
   /** The owners that one flush adds. */
-  static final class Owners {
+  public static final class Owners {
     private final Map<Integer, BitSet> pieces = new HashMap<>();
 
+    /** Stands for owners that are not known. */
+    public static Owners all() {
+      var all = new Owners();
+      for (int piece = 0; piece < PIECES; piece++) {
+        all.pieces.computeIfAbsent(piece, _ -> new BitSet()).set(0, 1 << PIECE_ADDRESS_BITS);
+      }
+      return all;
+    }
+
     /** Takes the start of a stored key, up to and with its mark. */
-    void add(byte[] key, int length) {
+    public void add(byte[] key, int length) {
       long hash = hashOf(key, length);
       BitSet piece = pieces.computeIfAbsent(pieceOf(hash), _ -> new BitSet());
       for (int probe = 0; probe < PROBES; probe++) {
@@ -51,7 +62,8 @@ final class OwnerFilters {
     }
   }
 
-  private OwnerFilters(RecordReader stored, long firstCovered) {
+  private OwnerFilters(RecordReader stored, MetaKey kind, long firstCovered) {
+    this.kind = kind;
     this.stored = stored;
     this.firstCovered = firstCovered;
   }
@@ -61,37 +73,54 @@ final class OwnerFilters {
     if (coverage != null) {
       ByteReader in = new ByteReader(coverage);
       if (in.getNumber() == lastFlush) {
-        return new OwnerFilters(stored, in.getNumber());
+        return new OwnerFilters(stored, MetaKey.OWNERS, in.getNumber());
       }
     }
-    return new OwnerFilters(stored, lastFlush + 1);
+    return new OwnerFilters(stored, MetaKey.OWNERS, lastFlush + 1);
+  }
+
+  /** Those of the record's files. */
+  public static OwnerFilters ofFiles(RecordReader stored) {
+    return new OwnerFilters(stored, MetaKey.FILE_OWNERS, 0);
   }
 
   /** Filters that speak for no segment. */
-  static OwnerFilters unused(RecordReader stored) {
-    return new OwnerFilters(stored, Long.MAX_VALUE);
+  public static OwnerFilters unused(RecordReader stored) {
+    return new OwnerFilters(stored, MetaKey.OWNERS, Long.MAX_VALUE);
   }
 
   /** Gathers what a flush changes. Every flush must call it, also one with no appended row. */
   void put(long flush, long segment, Owners owners, AtomicWrites writes) {
-    for (int level = 1; level <= LEVELS; level++) {
-      for (Map.Entry<Integer, BitSet> added : owners.pieces.entrySet()) {
-        byte[] key = keyOf(segment, level, added.getKey());
-        BitSet piece = read(key);
-        int before = piece.cardinality();
-        piece.or(added.getValue());
-        if (piece.cardinality() > before) {
-          byte[] bytes = piece.toByteArray();
-          writes.put(Column.META, key, new ByteWriter(bytes.length).put(bytes, 0, bytes.length));
-        }
-      }
-    }
+    put(Map.of(segment, owners), writes);
     ByteWriter coverage = new ByteWriter(20).putNumber(flush).putNumber(firstCovered);
     writes.put(Column.META, MetaKey.OWNERS_COVERED.key(), coverage);
   }
 
+  /** Gathers the changes that add some segments' owners, by those segments' numbers. */
+  public void put(Map<Long, Owners> segments, AtomicWrites writes) {
+    Map<Bytes, BitSet> added = new HashMap<>();
+    for (Map.Entry<Long, Owners> segment : segments.entrySet()) {
+      for (int level = 1; level <= LEVELS; level++) {
+        for (Map.Entry<Integer, BitSet> piece : segment.getValue().pieces.entrySet()) {
+          Bytes key = Bytes.wrap(keyOf(segment.getKey(), level, piece.getKey()));
+          added.computeIfAbsent(key, _ -> new BitSet()).or(piece.getValue());
+        }
+      }
+    }
+    added.forEach(
+        (key, bits) -> {
+          BitSet before = read(key.array());
+          bits.or(before);
+          if (!bits.equals(before)) {
+            byte[] bytes = bits.toByteArray();
+            writes.put(
+                Column.META, key.array(), new ByteWriter(bytes.length).put(bytes, 0, bytes.length));
+          }
+        });
+  }
+
   /** The largest group around a segment that surely lacks an owner, if there is one. */
-  @Nullable Numbers lacking(byte[] marked, long segment) {
+  public @Nullable Numbers lacking(byte[] marked, long segment) {
     long hash = hashOf(marked, marked.length);
     Numbers found = null;
     for (int level = 1; segment >= firstCovered && level <= LEVELS; level++) {
@@ -105,16 +134,16 @@ final class OwnerFilters {
   }
 
   /** Whether {@link #lacking} says the same of two segments. */
-  static boolean shareGroup(long segment, long other) {
+  public static boolean shareGroup(long segment, long other) {
     return segment >> LEVEL_BITS == other >> LEVEL_BITS;
   }
 
   /** Gathers deletes of the filters that speak only for segments below a number. */
-  void deleteBefore(long segment, AtomicWrites writes) {
+  public void deleteBefore(long segment, AtomicWrites writes) {
     stored.scan(
         Column.META,
-        MetaKey.OWNERS.key(),
-        MetaKey.OWNERS.key(segment + 1),
+        kind.key(),
+        kind.key(segment + 1),
         false,
         (key, _) -> {
           writes.delete(Column.META, key);
@@ -140,9 +169,9 @@ final class OwnerFilters {
     return new Numbers(segment & -size, (segment & -size) + size);
   }
 
-  private static byte[] keyOf(long segment, int level, int piece) {
+  private byte[] keyOf(long segment, int level, int piece) {
     ByteBuffer suffix = ByteBuffer.allocate(Long.BYTES + 2).putLong(groupOf(segment, level).end);
-    return MetaKey.OWNERS.key(suffix.put((byte) level).put((byte) piece).array());
+    return kind.key(suffix.put((byte) level).put((byte) piece).array());
   }
 
   private static long hashOf(byte[] key, int length) {

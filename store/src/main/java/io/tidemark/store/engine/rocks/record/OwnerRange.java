@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param marked what those keys begin with: the table, the owner and the mark
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record OwnerRange(byte[] marked, ScanRange range) {
+public record OwnerRange(byte[] marked, ScanRange range) {
   /** Null if the scan starts between two owners' rows. */
-  static @Nullable OwnerRange startOf(ScanRange scan) {
+  public static @Nullable OwnerRange startOf(ScanRange scan) {
     byte[] marked = markedOwner(scan);
     if (marked.length == 0) {
       return null;
@@ -29,6 +29,11 @@ record OwnerRange(byte[] marked, ScanRange range) {
     }
     byte[] end = scan.compare(edge, scan.end()) < 0 ? edge : scan.end();
     return new OwnerRange(marked, scan.between(scan.start(), end));
+  }
+
+  /** Whether this is all of the scan that it was taken from. */
+  public boolean covers(ScanRange scan) {
+    return scan.compare(range.end(), scan.end()) == 0;
   }
 
   /** No row in the range has an earlier sequence number. */

@@ -106,9 +106,7 @@ public final class RecordSegments {
   /** Whether a range lies within one owner's rows, and has none after a sequence number. */
   public static boolean endsBy(ScanRange range, long seqno) {
     OwnerRange owner = OwnerRange.startOf(range);
-    return owner != null
-        && range.compare(owner.range().end(), range.end()) == 0
-        && owner.greatestSeqno() <= seqno;
+    return owner != null && owner.covers(range) && owner.greatestSeqno() <= seqno;
   }
 
   /**

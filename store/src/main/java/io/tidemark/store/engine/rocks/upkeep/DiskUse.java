@@ -11,6 +11,7 @@ import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.Tuning;
+import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -49,12 +50,14 @@ public final class DiskUse {
   private static final byte[] NO_PREFIX = {};
 
   private final Database database;
+  private final RecordFiles recordFiles;
   private final InstantSource clock;
   private final Deque<Sample> samples = new ArrayDeque<>();
   private DiskUsage last = DiskUsage.NONE;
   private long measuredBytes;
 
-  public DiskUse(Database database, InstantSource clock) {
+  public DiskUse(Database database, RecordFiles recordFiles, InstantSource clock) {
+    this.recordFiles = recordFiles;
     this.database = database;
     this.clock = clock;
   }
@@ -66,7 +69,7 @@ public final class DiskUse {
     Instant now = clock.instant();
     samples.removeIf(old -> old.time.isAfter(now) || old.time.isBefore(now.minus(TREND)));
     long history = bytesOf(Column.UNDO);
-    long whole = Column.stored().stream().mapToLong(this::bytesOf).sum();
+    long whole = Column.stored().stream().mapToLong(this::bytesOf).sum() + recordFiles.bytes();
     boolean due = samples.isEmpty() || !samples.getLast().time.plus(INTERVAL).isAfter(now);
     if (due) {
       // History has a budget of its own, and its growth after a start ends within the retention.
@@ -93,11 +96,9 @@ public final class DiskUse {
     for (Column column : List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.RECORD)) {
       Map<String, Double> weights = new HashMap<>();
       prefixesOf(column).forEach(prefix -> weigh(column, prefix, weights));
-      double total = weights.values().stream().mapToDouble(Double::doubleValue).sum();
-      long bytes = bytesOf(column);
-      weights.forEach(
-          (name, weight) -> tables.merge(name, Math.round(bytes * weight / total), Long::sum));
+      apportion(bytesOf(column), weights, tables);
     }
+    apportion(recordFiles.bytes(), recordFiles.tableWeights(), tables);
     tables.put("(history)", history);
     tables.put("(remembered keys)", bytesOf(Column.REMEMBERED));
     undated.forEach((caller, bytes) -> tables.put(DiskUsage.UNDATED_OF + caller + ")", bytes));
@@ -115,6 +116,12 @@ public final class DiskUse {
                     table.getValue(),
                     Long::sum));
     return Collections.unmodifiableMap(listed);
+  }
+
+  private static void apportion(long bytes, Map<String, Double> weights, Map<String, Long> tables) {
+    double total = weights.values().stream().mapToDouble(Double::doubleValue).sum();
+    weights.forEach(
+        (name, weight) -> tables.merge(name, Math.round(bytes * weight / total), Long::sum));
   }
 
   /** The callers whose IDs, which are kept for good, take a megabyte. */

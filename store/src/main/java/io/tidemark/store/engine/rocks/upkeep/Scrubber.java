@@ -6,6 +6,7 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.files.ManifestFile;
+import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,13 +52,15 @@ public final class Scrubber implements AutoCloseable {
   private final ExecutorService thread = EngineThreads.yielding("scrub-");
   private final LongAdder checkedBytes = new LongAdder();
   private final Database database;
+  private final RecordFiles recordFiles;
   private final InstantSource clock;
   private Future<?> pass = CompletableFuture.completedFuture(true);
   private Instant nextPass;
   private Future<?> manifestCheck = CompletableFuture.completedFuture(true);
   private Instant nextManifestCheck;
 
-  public Scrubber(Database database, InstantSource clock) {
+  public Scrubber(Database database, RecordFiles recordFiles, InstantSource clock) {
+    this.recordFiles = recordFiles;
     this.database = database;
     this.clock = clock;
     this.nextPass = clock.instant().plus(BEFORE_FIRST_PASS);
@@ -144,9 +147,14 @@ public final class Scrubber implements AutoCloseable {
   /** In a random order, so that a node that restarts often still comes to every file. */
   private void checkAll() {
     List<Map.Entry<String, OptionalInt>> files = new ArrayList<>(database.files().entrySet());
+    files.addAll(recordFiles.checksums().entrySet());
     Collections.shuffle(files);
+    recordFiles.checkOpenFile();
     long bytesPerSecond =
-        bytesPerSecond(database.sum("live-sst-files-size") + database.sum("live-blob-file-size"));
+        bytesPerSecond(
+            database.sum("live-sst-files-size")
+                + database.sum("live-blob-file-size")
+                + recordFiles.bytes());
     for (Map.Entry<String, OptionalInt> file : files) {
       if (Thread.currentThread().isInterrupted() || database.damage().isPresent()) {
         return;
@@ -168,7 +176,9 @@ public final class Scrubber implements AutoCloseable {
       }
     } catch (EngineException e) {
       // A file that compaction has replaced meanwhile is cut down as it is deleted.
-      if (Thread.currentThread().isInterrupted() || !database.files().containsKey(name)) {
+      if (Thread.currentThread().isInterrupted()
+          || recordFiles.noteDamage(e)
+          || !database.files().containsKey(name)) {
         return;
       }
       note(e);
