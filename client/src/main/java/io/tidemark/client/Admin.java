@@ -11,6 +11,7 @@ import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.RecordSpan;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.ReportActRequest;
 import io.tidemark.wire.v1.Request;
@@ -40,6 +41,12 @@ public final class Admin {
    * @param lastKey where the next part goes on; null at the end of the state
    */
   public record DigestPart(Digest digest, @Nullable Bytes lastKey) {}
+
+  /**
+   * A file of the record, with the rows that were appended after one sequence number, up to and
+   * with another. Replicas that give the same hash, which is in hexadecimal, wrote the same rows.
+   */
+  public record RecordFileHash(long after, long through, String hash) {}
 
   Admin(Dispatcher dispatcher) {
     this.dispatcher = dispatcher;
@@ -88,7 +95,20 @@ public final class Admin {
    */
   public CompletableFuture<DigestPart> digestPartAsync(
       String node, TxId at, Bytes afterKey, long mostBytes) {
+    return digestPartAsync(node, at, afterKey, mostBytes, List.of());
+  }
+
+  /** The same, without the rows of some files, oldest first. Give each part the same ones. */
+  public CompletableFuture<DigestPart> digestPartAsync(
+      String node, TxId at, Bytes afterKey, long mostBytes, List<RecordFileHash> without) {
     var part = DigestRequest.newBuilder().setAt(Wire.version(at)).setMostBytes(mostBytes);
+    RecordSpan.Builder span = null;
+    for (RecordFileHash file : without) {
+      if (span == null || span.getThrough() != file.after()) {
+        span = part.addWithoutBuilder().setAfter(file.after());
+      }
+      span.setThrough(file.through());
+    }
     return dispatcher.submit(
         new Query<>(
             Route.only(node),
@@ -98,6 +118,18 @@ public final class Admin {
               return new DigestPart(
                   digest(hashed), hashed.hasLastKey() ? Wire.bytes(hashed.getLastKey()) : null);
             }));
+  }
+
+  /** A node's next files of the record after a sequence number. Ask on until there are none. */
+  public CompletableFuture<List<RecordFileHash>> recordFilesAsync(
+      String node, TxId at, long after) {
+    var list = DigestRequest.newBuilder().setAt(Wire.version(at)).setMostBytes(1);
+    return dispatcher.submit(
+        new Query<>(
+            Route.only(node),
+            Request.newBuilder().setDigest(list.setRecordFilesAfter(after)),
+            (reply, from) ->
+                reply.getDigest().getRecordFilesList().stream().map(Admin::recordFile).toList()));
   }
 
   public Digest digest(String node, TxId at) {
@@ -274,6 +306,11 @@ public final class Admin {
 
   private static Request.Builder statusRequest() {
     return Request.newBuilder().setStatus(StatusRequest.getDefaultInstance());
+  }
+
+  private static RecordFileHash recordFile(RecordSpan file) {
+    String hash = HexFormat.of().formatHex(file.getHash().toByteArray());
+    return new RecordFileHash(file.getAfter(), file.getThrough(), hash);
   }
 
   private static Digest digest(DigestReply reply) {

@@ -15,9 +15,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +55,16 @@ public final class CompareCommand extends ClientCommand {
       description = "Go on from where an interrupted comparison said that it was.")
   String after = "";
 
+  @Option(
+      names = "--rows",
+      description = "Also read the record's files that have the same hash on every node.")
+  boolean readsAllRows;
+
   private record State(
       String node, @Nullable String digest, @Nullable Long keys, @Nullable String error) {}
 
-  private record Comparison(TxId at, boolean agree, int answered, List<State> nodes) {}
+  private record Comparison(
+      TxId at, boolean agree, int answered, int recordFiles, List<State> nodes) {}
 
   @Override
   protected Exit run() throws IOException {
@@ -68,7 +76,10 @@ public final class CompareCommand extends ClientCommand {
     List<Tally> tallies = names.stream().map(Tally::new).toList();
     TxId version = at == null ? client().version(View.COMMITTED) : at;
     Stopwatch versionAge = Stopwatch.createStarted();
-    Bytes from = comparePart(admin, tallies, version, Bytes.wrap(HexFormat.of().parseHex(after)));
+    List<Admin.RecordFileHash> equal =
+        readsAllRows ? List.of() : equalFiles(admin, tallies, version);
+    Bytes from =
+        comparePart(admin, tallies, version, equal, Bytes.wrap(HexFormat.of().parseHex(after)));
     while (from != null) {
       if (versionAge.elapsed().compareTo(EACH_VERSION) > 0) {
         versionAge.reset().start();
@@ -79,13 +90,13 @@ public final class CompareCommand extends ClientCommand {
                     HexFormat.of().formatHex(from.array())));
         version = at == null ? client().version(View.COMMITTED) : at;
       }
-      from = comparePart(admin, tallies, version, from);
+      from = comparePart(admin, tallies, version, equal, from);
     }
     List<State> states = tallies.stream().map(Tally::state).toList();
     List<String> digests = states.stream().map(State::digest).filter(Objects::nonNull).toList();
     boolean differ = new HashSet<>(digests).size() > 1;
     boolean agree = !differ && digests.size() == states.size();
-    Comparison comparison = new Comparison(version, agree, digests.size(), states);
+    Comparison comparison = new Comparison(version, agree, digests.size(), equal.size(), states);
     print(comparison, () -> text(comparison, differ));
     if (differ) {
       return Exit.UNHEALTHY;
@@ -93,15 +104,46 @@ public final class CompareCommand extends ClientCommand {
     return agree ? Exit.OK : Exit.FAILED;
   }
 
+  /** The files of the record that every node which answers has, oldest first. */
+  private static List<Admin.RecordFileHash> equalFiles(
+      Admin admin, List<Tally> tallies, TxId version) {
+    List<Admin.RecordFileHash> equal = new ArrayList<>();
+    for (long after = 0; ; ) {
+      long from = after;
+      var asked =
+          tallies.stream()
+              .filter(tally -> tally.error == null)
+              .map(
+                  tally ->
+                      admin.recordFilesAsync(tally.node, version, from).handle(tally::unlessFailed))
+              .toList();
+      List<List<Admin.RecordFileHash>> pages =
+          asked.stream().flatMap(page -> page.join().stream()).toList();
+      if (pages.isEmpty() || pages.stream().anyMatch(List::isEmpty)) {
+        return equal;
+      }
+      Set<Admin.RecordFileHash> shared = new LinkedHashSet<>(pages.getFirst());
+      pages.forEach(page -> shared.retainAll(Set.copyOf(page)));
+      equal.addAll(shared);
+      after = pages.stream().mapToLong(page -> page.getLast().through()).min().orElseThrow();
+    }
+  }
+
   /** Returns where the next part starts; null at the end, or once the nodes differ. */
   private static @Nullable Bytes comparePart(
-      Admin admin, List<Tally> tallies, TxId version, Bytes from) {
+      Admin admin,
+      List<Tally> tallies,
+      TxId version,
+      List<Admin.RecordFileHash> equal,
+      Bytes from) {
     List<CompletableFuture<Optional<Admin.DigestPart>>> asked =
         tallies.stream()
             .filter(tally -> tally.error == null)
             .map(
                 tally ->
-                    admin.digestPartAsync(tally.node, version, from, PART_BYTES).handle(tally::add))
+                    admin
+                        .digestPartAsync(tally.node, version, from, PART_BYTES, equal)
+                        .handle(tally::add))
             .toList();
     List<Admin.DigestPart> parts =
         asked.stream().flatMap(part -> part.join().stream()).distinct().toList();
@@ -119,11 +161,17 @@ public final class CompareCommand extends ClientCommand {
       this.node = node;
     }
 
-    Optional<Admin.DigestPart> add(Admin.@Nullable DigestPart part, @Nullable Throwable failure) {
-      if (part == null) {
+    <T> Optional<T> unlessFailed(@Nullable T answer, @Nullable Throwable failure) {
+      if (answer == null) {
         Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
         error = String.valueOf(requireNonNull(cause).getMessage());
-        return Optional.empty();
+      }
+      return Optional.ofNullable(answer);
+    }
+
+    Optional<Admin.DigestPart> add(Admin.@Nullable DigestPart part, @Nullable Throwable failure) {
+      if (part == null) {
+        return unlessFailed(null, failure);
       }
       String hash = part.digest().hash();
       digest =
@@ -147,9 +195,15 @@ public final class CompareCommand extends ClientCommand {
       rows.add(List.of(state.node(), Objects.toString(state.keys(), "-"), digest));
     }
     String verdict = comparison.agree() ? "They agree." : "The comparison is incomplete.";
-    return "%s%n%d of %d replicas answered for %s. %s"
+    String files =
+        comparison.recordFiles() == 0
+            ? ""
+            : "Not counted are %,d files of the record, which agree by their hashes.%n"
+                .formatted(comparison.recordFiles());
+    return "%s%n%s%d of %d replicas answered for %s. %s"
         .formatted(
             Text.table(rows),
+            files,
             comparison.answered(),
             comparison.nodes().size(),
             comparison.at(),

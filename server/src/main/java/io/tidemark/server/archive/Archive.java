@@ -39,6 +39,7 @@ import java.util.stream.Stream;
  * CLUSTER/INCARNATION/checked/...                        a {@link ChunkHead}
  * CLUSTER/INCARNATION/index/..., index-pieces/...        the {@link ArchivedIndex}
  * CLUSTER/INCARNATION/pieces/NODE/HASH                   a part of a file of the state
+ * CLUSTER/INCARNATION/record/FILE/NUMBER                 a part of a file of the {@link ArchivedRecord}
  * CLUSTER/INCARNATION/state/SEQNO-TERM-NODE              a {@link StateCopy}, which lists pieces
  * CLUSTER/revoked/HASH                                   a revocation, of any incarnation
  * CLUSTER/identity/INCARNATION-KIND-VALUE                the {@link ArchiveIdentity}
@@ -438,7 +439,7 @@ public record Archive(
     }
   }
 
-  private List<Span> chunksFrom(long seqno, int limit) throws IOException {
+  List<Span> chunksFrom(long seqno, int limit) throws IOException {
     return store.list(folder(chunks), endingAt(seqno), limit).stream()
         .flatMap(name -> spanOf(name).stream())
         .toList();

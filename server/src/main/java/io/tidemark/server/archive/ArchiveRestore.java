@@ -268,6 +268,7 @@ public final class ArchiveRestore {
             var done = new AtomicLong();
             copy.download(
                 part,
+                terms,
                 scratch,
                 atOnce,
                 bytes ->

@@ -82,7 +82,9 @@ record RestoreCheck(
     for (StateCopy.Listed listed : copies) {
       if (listed.position().seqno() == seqno
           && isWhole(listed.name())
-          && !atOnce.map(listed.read(archive).pieceNames(archive), this::isWhole).contains(false)) {
+          && !atOnce
+              .map(listed.read(archive).objectNames(archive), this::isWhole)
+              .contains(false)) {
         return true;
       }
     }

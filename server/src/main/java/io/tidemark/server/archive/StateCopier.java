@@ -4,6 +4,8 @@ import com.google.common.collect.Comparators;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -16,12 +18,12 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -34,7 +36,8 @@ import org.slf4j.LoggerFactory;
  * Copies a node's state into the archive, so that a restore need not replay the whole log, and
  * applies the retention. Pieces are named by their content, so those that an earlier copy has, or
  * an interrupted one, are not sent again. A file that this node's last copy had is not even read.
- * Calls wait for each other.
+ * The record's finished files are only named, as the {@link ArchivedRecord} has them. Calls wait
+ * for each other.
  */
 public final class StateCopier {
   private static final Logger LOG = LoggerFactory.getLogger(StateCopier.class);
@@ -68,6 +71,7 @@ public final class StateCopier {
   private final InstantSource clock;
   private final InstantSource lasting;
   private final AtOnce atOnce;
+  private final RecordKeeping recordKeeping;
   private final Consumer<IOException> onDamage;
   private long logBytesAtLastCopy;
   private String lastSeen = "";
@@ -86,6 +90,10 @@ public final class StateCopier {
   private final Set<String> spoilt = new HashSet<>();
 
   private boolean mustReplace;
+
+  /** A file of the record has failed its checksum, so the engine is to check them all. */
+  private boolean doubtsRecord;
+
   private String rereading = "";
   private final Deque<String> unread = new ArrayDeque<>();
   private long rereadMillis;
@@ -115,6 +123,7 @@ public final class StateCopier {
     this.progress = progress;
     this.clock = clock;
     this.lasting = lasting;
+    this.recordKeeping = new RecordKeeping(archive, scratch, atOnce, this::isWhole);
   }
 
   /** Does what is due, which may take hours. */
@@ -128,12 +137,36 @@ public final class StateCopier {
     if (copy != null && now.through().seqno() >= copy.position().seqno()) {
       // After a failure the archive may be another, so the pieces are looked for again.
       unpublished = null;
-      long millis = now.millis() > 0 ? now.millis() : clock.millis();
-      new StateCopy(StateCopy.FORMAT, copy.position(), node, millis, copy.files()).put(archive);
-      mustReplace = false;
-      LOG.info("Archived the state at {}, of {} bytes", copy.position(), copy.bytes());
-      prune(Math.min(now.millis(), lasting.millis()));
+      try {
+        publish(copy, now.millis() > 0 ? now.millis() : clock.millis());
+        prune(Math.min(now.millis(), lasting.millis()));
+      } finally {
+        Trees.delete(scratch);
+      }
     }
+  }
+
+  private void publish(StateCopy copy, long millis) throws IOException {
+    int turns = turnsFor(copy.bytes());
+    try {
+      recordKeeping.requireHeld(copy.record(), name -> isDueForCheck(name, turns));
+    } catch (IOException e) {
+      doubtsRecord = e.getCause() instanceof EngineException;
+      throw e;
+    }
+    new StateCopy(copy.position(), node, millis, copy.files(), copy.record()).put(archive);
+    mustReplace = false;
+    doubtsRecord = false;
+    LOG.info("Archived the state at {}, of {} bytes", copy.position(), copy.bytes());
+  }
+
+  /** What copies of this size share is read back by one in so many. */
+  private static int turnsFor(long bytes) {
+    return Math.clamp(bytes / LEAST_RECHECKED_BYTES, 1, MOST_COPIES_BETWEEN_CHECKS);
+  }
+
+  private boolean isDueForCheck(String name, int turns) {
+    return mustReplace || Math.floorMod(name.hashCode(), turns) == uploads % turns;
   }
 
   /**
@@ -194,7 +227,7 @@ public final class StateCopier {
       rereading = newest.name();
       unread.clear();
       StateCopy copy = newest.readIfWhole(archive).orElse(null);
-      if (copy != null && unread.addAll(copy.pieceNames(archive))) {
+      if (copy != null && unread.addAll(copy.objectNames(archive))) {
         restMillis = copy.bytes() / unread.size() / REREAD_BYTES_PER_MILLI;
       }
     }
@@ -222,6 +255,7 @@ public final class StateCopier {
         || now.millis() - lastMillis > between.toMillis();
   }
 
+  /** It leaves the record's files in the scratch folder, until the copy is published. */
   private StateCopy upload() throws IOException {
     Trees.delete(scratch);
     try {
@@ -230,16 +264,22 @@ public final class StateCopier {
       present.addAll(archive.listAll(StateCopy.pieceFolder(archive, node)));
       List<StateCopy.File> files = new ArrayList<>();
       Map<FileId, StateCopy.File> byId = new HashMap<>();
+      List<StateCopy.Named> record = new ArrayList<>();
       for (Path file : MoreFiles.listFiles(scratch)) {
-        files.add(
-            new StateCopy.File(file.getFileName().toString(), Files.size(file), new ArrayList<>()));
+        String name = file.getFileName().toString();
+        if (RecordFileId.parse(name).isPresent()) {
+          record.add(new StateCopy.Named(name, Files.size(file)));
+          continue;
+        }
+        files.add(new StateCopy.File(name, Files.size(file), new ArrayList<>()));
         // Any other file is written anew, perhaps in the same tick of the clock and the same inode.
         if (Files.getAttribute(file, "unix:nlink") instanceof Integer links && links > 1) {
           byId.put(FileId.of(file), files.getLast());
         }
       }
-      long bytes = files.stream().mapToLong(StateCopy.File::bytes).sum();
-      int turns = Math.clamp(bytes / LEAST_RECHECKED_BYTES, 1, MOST_COPIES_BETWEEN_CHECKS);
+      record.sort(Comparator.comparingLong(file -> file.id().after()));
+      var copy = new StateCopy(position, node, 0, files, record);
+      int turns = turnsFor(copy.bytes());
       atOnce.forEach(
           StateCopy.placesIn(files),
           place -> upload(place, present, turns),
@@ -252,18 +292,21 @@ public final class StateCopier {
           });
       uploaded = byId;
       uploads++;
-      return new StateCopy(StateCopy.FORMAT, position, node, 0, files);
-    } catch (DecayedFileException e) {
-      uploaded = Map.of(); // The next attempt has the engine check every file.
-      throw e;
-    } finally {
+      return copy;
+    } catch (IOException | RuntimeException e) {
+      if (e instanceof DecayedFileException) {
+        uploaded = Map.of(); // The next attempt has the engine check every file.
+      }
       Trees.delete(scratch);
+      throw e;
     }
   }
 
   private boolean wasUploaded(Path file) {
     try {
-      return uploaded.containsKey(FileId.of(file));
+      return RecordFileId.parse(file.getFileName().toString()).isPresent()
+          ? !doubtsRecord
+          : uploaded.containsKey(FileId.of(file));
     } catch (IOException _) {
       return false;
     }
@@ -281,8 +324,7 @@ public final class StateCopier {
     }
     String piece = before.pieces().get(place.index());
     String name = StateCopy.pieceFolder(archive, node) + piece;
-    boolean isDue = mustReplace || Math.floorMod(piece.hashCode(), turns) == uploads % turns;
-    if ((present.contains(name) && (!isDue || isWhole(name)))
+    if ((present.contains(name) && (!isDueForCheck(piece, turns) || isWhole(name)))
         || readAndUpload(place, present).equals(piece)) {
       return piece;
     }
@@ -325,7 +367,7 @@ public final class StateCopier {
   }
 
   private boolean isWhole(StateCopy copy) throws IOException {
-    return !atOnce.map(copy.pieceNames(archive), this::isWhole).contains(false);
+    return !atOnce.map(copy.objectNames(archive), this::isWhole).contains(false);
   }
 
   /**
@@ -364,6 +406,15 @@ public final class StateCopier {
   }
 
   private void deleteBefore(long seqno) throws IOException {
+    List<StateCopy.Listed> copies = StateCopy.list(archive);
+    List<StateCopy> kept = new ArrayList<>();
+    List<StateCopy.Listed> unreadable = new ArrayList<>();
+    for (StateCopy.Listed copy : copies) {
+      if (copy.position().seqno() >= seqno) {
+        copy.readIfWhole(archive).ifPresentOrElse(kept::add, () -> unreadable.add(copy));
+      }
+    }
+    recordKeeping.doWithoutLogThrough(seqno, kept);
     // Without a record, a retention that is lengthened later would take this for a loss.
     ArchiveIdentity.giveUpThrough(archive, seqno);
     for (ArchiveIdentity.Entry lost :
@@ -372,7 +423,6 @@ public final class StateCopier {
         archive.store().delete(lost.nameIn(archive));
       }
     }
-    List<StateCopy.Listed> copies = StateCopy.list(archive);
     for (StateCopy.Listed copy : copies) {
       if (copy.position().seqno() < seqno) {
         archive.store().delete(copy.name());
@@ -384,16 +434,18 @@ public final class StateCopier {
     archive.announcements().deleteChunksThrough(seqno - 1);
     ArchivedIndex.deleteThrough(archive, seqno - 1);
     ChunkHead.deleteThrough(archive, seqno - 1);
-    Set<String> unused = new HashSet<>(archive.listAll(StateCopy.pieceFolder(archive, node)));
-    for (StateCopy.Listed kept : copies) {
-      if (kept.position().seqno() >= seqno && kept.node().equals(node)) {
-        Optional<StateCopy> copy = kept.readIfWhole(archive);
-        if (copy.isEmpty()) {
-          return; // The fault may pass, so its pieces stay until it is old itself.
-        }
-        copy.get().pieceNames(archive).forEach(unused::remove);
-      }
+    // A list's fault may pass, so what it may name stays until it is old itself.
+    if (unreadable.isEmpty()) {
+      recordKeeping.deleteUnusedThrough(seqno, kept);
     }
+    if (unreadable.stream().noneMatch(copy -> copy.node().equals(node))) {
+      deletePiecesUnusedBy(kept);
+    }
+  }
+
+  private void deletePiecesUnusedBy(List<StateCopy> kept) throws IOException {
+    Set<String> unused = new HashSet<>(archive.listAll(StateCopy.pieceFolder(archive, node)));
+    kept.forEach(copy -> copy.pieceNames(archive).forEach(unused::remove));
     for (String name : unused) {
       archive.store().delete(name);
     }

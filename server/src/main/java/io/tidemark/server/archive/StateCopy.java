@@ -3,14 +3,19 @@ package io.tidemark.server.archive;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
+import io.tidemark.log.TermHistory;
+import io.tidemark.store.engine.RecordFileId;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -19,19 +24,42 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The list of a checkpoint's files, each as the names of its pieces. It is stored last, so a copy
  * that has one is whole.
  *
  * @param millis no transaction in the copy is dated later
+ * @param record the finished files of the {@link ArchivedRecord}, oldest first, which are not among
+ *     {@code files}
  */
-record StateCopy(int format, TxId position, String node, long millis, List<File> files) {
-  static final int FORMAT = 1;
+record StateCopy(TxId position, String node, long millis, List<File> files, List<Named> record) {
+  private static final int FORMAT = 2;
+
+  /** That of release 0.2.0, which is still written for a copy that names no file of the record. */
+  private static final int FORMAT_WITHOUT_RECORD = 1;
+
   static final int PIECE_BYTES = 8 << 20;
   private static final Pattern NAME = Pattern.compile(".*/([0-9]{18})-([0-9]{1,18})-(.+)");
 
   record File(String name, long bytes, List<String> pieces) {}
+
+  /** A file of the record, whose name says what it holds. */
+  record Named(String name, long bytes) {
+    RecordFileId id() {
+      return RecordFileId.parse(name).orElseThrow();
+    }
+  }
+
+  /** A copy as JSON. */
+  record Stored(
+      int format,
+      TxId position,
+      String node,
+      long millis,
+      List<File> files,
+      @Nullable List<Named> record) {}
 
   /** Where one piece lies. */
   record Place(File file, int index) {
@@ -51,9 +79,12 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
   /** What a copy's name says. */
   record Listed(String name, TxId position, String node) {
     StateCopy read(Archive archive) throws IOException {
-      StateCopy copy = Json.read(Bytes.wrap(archive.get(name)), StateCopy.class);
-      Archive.requireFormat(copy.format(), FORMAT);
-      return copy;
+      Stored copy = Json.read(Bytes.wrap(archive.get(name)), Stored.class);
+      if (copy.format != FORMAT_WITHOUT_RECORD) {
+        Archive.requireFormat(copy.format, FORMAT);
+      }
+      List<Named> record = Objects.requireNonNullElse(copy.record, List.of());
+      return new StateCopy(copy.position, copy.node, copy.millis, copy.files, record);
     }
 
     Optional<StateCopy> readIfWhole(Archive archive) throws IOException {
@@ -96,13 +127,15 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
     return old;
   }
 
-  /** Whether one of these can be read, and has all its pieces by their names. */
+  /** Whether one of these can be read, and has all its objects by their names. */
   static boolean anyIsComplete(Archive archive, List<Listed> copies) throws IOException {
     for (Listed listed : copies) {
       Optional<StateCopy> copy = listed.readIfWhole(archive);
       if (copy.isPresent()
           && Set.copyOf(archive.listAll(pieceFolder(archive, listed.node())))
-              .containsAll(copy.get().pieceNames(archive))) {
+              .containsAll(copy.get().pieceNames(archive))
+          && new ArchivedRecord(archive).holdersOf(copy.get().record).size()
+              == copy.get().record.size()) {
         return true;
       }
     }
@@ -127,21 +160,40 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
     return files.stream().flatMap(file -> file.pieces().stream()).map(folder::concat).toList();
   }
 
+  /** All that a restore from it reads: its pieces, and what holds the record's files, or should. */
+  List<String> objectNames(Archive archive) throws IOException {
+    var archived = new ArchivedRecord(archive);
+    Map<Named, List<String>> holders = archived.holdersOf(record);
+    Set<String> names = new LinkedHashSet<>(pieceNames(archive));
+    for (Named file : record) {
+      names.addAll(holders.getOrDefault(file, archived.pieceNames(file.name, file.bytes)));
+    }
+    return List.copyOf(names);
+  }
+
   long bytes() {
-    return files.stream().mapToLong(File::bytes).sum();
+    return files.stream().mapToLong(File::bytes).sum()
+        + record.stream().mapToLong(Named::bytes).sum();
   }
 
   void put(Archive archive) throws IOException {
     String name =
         String.format(Locale.ROOT, "%018d-%d-%s", position.seqno(), position.term(), node);
-    archive.put(archive.folder("state") + name, Json.write(this).array());
+    var stored =
+        record.isEmpty()
+            ? new Stored(FORMAT_WITHOUT_RECORD, position, node, millis, files, null)
+            : new Stored(FORMAT, position, node, millis, files, record);
+    archive.put(archive.folder("state") + name, Json.write(stored).array());
   }
 
   /** Writes the files into a folder. Pieces that an earlier attempt left there are kept. */
-  void download(Archive archive, Path folder, AtOnce atOnce, LongConsumer onBytes)
+  void download(
+      Archive archive, TermHistory terms, Path folder, AtOnce atOnce, LongConsumer onBytes)
       throws IOException {
     Set<Path> wanted =
-        files.stream().map(file -> folder.resolve(file.name())).collect(Collectors.toSet());
+        Stream.concat(files.stream().map(File::name), record.stream().map(Named::name))
+            .map(folder::resolve)
+            .collect(Collectors.toSet());
     try (Stream<Path> present = Files.list(Files.createDirectories(folder))) {
       for (Path other : present.filter(path -> !wanted.contains(path)).toList()) {
         Files.delete(other);
@@ -162,6 +214,10 @@ record StateCopy(int format, TxId position, String node, long millis, List<File>
         placesIn(files),
         place -> fetch(archive, folder, place),
         (_, bytes) -> onBytes.accept(bytes));
+    atOnce.forEach(
+        record,
+        file -> new ArchivedRecord(archive).fetch(file.id(), terms, folder),
+        (file, _) -> onBytes.accept(file.bytes));
   }
 
   private int fetch(Archive archive, Path folder, Place place) throws IOException {

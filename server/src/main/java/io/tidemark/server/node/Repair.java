@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.Overview;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogPosition;
@@ -10,6 +11,7 @@ import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.Report;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Transfers;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.os.Trees;
@@ -23,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,8 @@ final class Repair implements Transfers.Installer {
   /** The rest of a turn is for the others to notice that the node has lost its state. */
   private static final long BEGIN_WITHIN_SECONDS = 4;
 
+  private static final long FIRST_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** Each try makes a peer flush, and may show it damage of its own. So the pause grows to this. */
   private static final long LONGEST_PAUSE_NANOS = Duration.ofMinutes(1).toNanos();
 
@@ -52,6 +57,9 @@ final class Repair implements Transfers.Installer {
   /** Replaying a transaction takes about 6 µs, in which a copy moves this much. */
   private static final long COPIED_BYTES_FOR_A_REPLAYED_TRANSACTION = 2000;
 
+  /** They outlast the start of the links to the peers. */
+  private static final int FILE_TRIES = 3;
+
   private static final long RESERVE_BYTES = 32 << 20;
   private static final int READ_BYTES = 4 << 20;
 
@@ -60,10 +68,15 @@ final class Repair implements Transfers.Installer {
   private final Transfers transfers;
   private final Installation installation;
   private final ArchiveRepair fromArchive;
+  private final RecordRepair recordRepair;
   private final long openedNanos = System.nanoTime();
   private long nextTryNanos = openedNanos;
-  private long pauseNanos = Duration.ofSeconds(1).toNanos();
+  private long pauseNanos = FIRST_PAUSE_NANOS;
   private boolean announced;
+
+  /** How often it will still try to replace single files, before it replaces the whole state. */
+  private final AtomicInteger fileTriesLeft = new AtomicInteger(FILE_TRIES);
+
   private volatile long fetchedThrough = Long.MAX_VALUE;
   private volatile boolean staged;
   private volatile boolean wantsRoom;
@@ -76,6 +89,7 @@ final class Repair implements Transfers.Installer {
     this.storage = storage;
     this.transfers = transfers;
     this.installation = installation;
+    recordRepair = new RecordRepair(config, storage, transfers);
     fromArchive = new ArchiveRepair(config, storage.log().reader());
     if (!storage.needsRepair()) {
       fromArchive.discard();
@@ -96,6 +110,9 @@ final class Repair implements Transfers.Installer {
       return Optional.of(Opening.TO_MAKE_ROOM);
     }
     long now = System.nanoTime();
+    if (announced && !storage.needsRepair()) {
+      noteRepaired();
+    }
     if (!storage.needsRepair() || transfers.isFetching() || now - nextTryNanos < 0) {
       return Optional.empty();
     }
@@ -103,13 +120,12 @@ final class Repair implements Transfers.Installer {
     nextTryNanos = now + pauseNanos;
     pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     // A lone node looks again and again, since an error in reading the log or the state may pass.
-    if (!hasPeers && isWholeAfter(0)) {
+    if (!hasPeers && !triesFiles() && isWholeAfter(0)) {
       return Optional.of(Opening.WITHOUT_STATE);
     }
     if (!hasPeers && storage.engine().forgetPassedError()) {
       LOG.warn("The state can be read again, and needs no repair");
-      announced = false;
-      obstacle = Optional.empty();
+      noteRepaired();
       return Optional.empty();
     }
     // Nobody has supplied a copy, and an error of the disk may have passed.
@@ -128,6 +144,32 @@ final class Repair implements Transfers.Installer {
   /** Why the last try found nothing to repair the state from. Any thread. */
   Optional<RepairObstacle> obstacle() {
     return obstacle;
+  }
+
+  private void noteRepaired() {
+    announced = false;
+    obstacle = Optional.empty();
+    pauseNanos = FIRST_PAUSE_NANOS;
+    fileTriesLeft.set(FILE_TRIES);
+  }
+
+  private boolean triesFiles() {
+    return fileTriesLeft.get() > 0 && storage.engine().hasOnlyRecordDamage();
+  }
+
+  @Override
+  public boolean replacesFiles(String leader) {
+    if (!storage.engine().hasOnlyRecordDamage()) {
+      return false;
+    }
+    try {
+      if (recordRepair.replace(storage.engine().damagedRecordFiles(), leader)) {
+        return true;
+      }
+    } catch (IOException | EngineException | TidemarkException e) {
+      LOG.warn("The record's damaged files cannot be replaced now: {}", e.getMessage());
+    }
+    return fileTriesLeft.decrementAndGet() > 0;
   }
 
   @Override
@@ -274,9 +316,11 @@ final class Repair implements Transfers.Installer {
       announced = true;
       archiveDueNanos = nowNanos + WAIT_FOR_PEERS_NANOS;
       String plan =
-          hasPeers
-              ? "The state will be copied from a peer"
-              : "The state will be rebuilt from the log or the archive";
+          triesFiles()
+              ? "That file of the record will be replaced"
+              : hasPeers
+                  ? "The state will be copied from a peer"
+                  : "The state will be rebuilt from the log or the archive";
       storage
           .engine()
           .damage()

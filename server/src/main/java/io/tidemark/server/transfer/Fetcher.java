@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -203,8 +204,9 @@ final class Fetcher {
       throw e;
     }
     var incoming = new Incoming(folders, manifest);
+    long sharedBytes = shareRecord(incoming);
     long shortfall = incoming.shortfallBytes(installer.reserveBytes());
-    if (shortfall > 0 && shortfall <= installer.spareBytes()) {
+    if (shortfall > 0 && shortfall <= installer.spareBytes() - sharedBytes) {
       LOG.info(
           "There is no room for the checkpoint from {}. Checking it before making some", source);
       download(source, incoming, incoming::check);
@@ -241,6 +243,24 @@ final class Fetcher {
     }
     // Not after an interrupt, when the engine may still be taking the folder.
     noteInstalled(position);
+  }
+
+  /** Checking a long record takes longer than a hold lasts. */
+  private long shareRecord(Incoming incoming) throws IOException {
+    long seqno = incoming.manifest().position().seqno();
+    Thread holder =
+        Thread.startVirtualThread(
+            () -> {
+              LockSupport.parkNanos(HOLD_EVERY.toNanos());
+              if (!Thread.currentThread().isInterrupted()) {
+                holdUntilInterrupted(seqno);
+              }
+            });
+    try {
+      return incoming.shareRecordWith(folders.state());
+    } finally {
+      holder.interrupt();
+    }
   }
 
   private void noteInstalled(LogPosition position) {

@@ -1,5 +1,6 @@
 package io.tidemark.server.transfer;
 
+import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,11 @@ record Folders(Path data) {
 
   Path incoming() {
     return root().resolve("incoming");
+  }
+
+  /** Where the node's own state has its files. */
+  Path state() {
+    return new StateFolder(data.resolve("engine")).database();
   }
 
   Path mosaic() {

@@ -4,10 +4,13 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.log.UnknownFormatException;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.StateFile;
+import io.tidemark.store.engine.rocks.recordfile.RecordRebuild;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -77,6 +80,34 @@ final class Incoming {
 
   Manifest manifest() {
     return manifest;
+  }
+
+  /**
+   * Takes the files of the record that another folder has, sound and under the same names, as
+   * links. It reads them all, and returns their size.
+   */
+  long shareRecordWith(Path state) throws IOException {
+    long shared = 0;
+    for (StateFile file : manifest.files()) {
+      Path own = state.resolve(file.name());
+      if (RecordFileId.parse(file.name()).isEmpty() || Files.notExists(own)) {
+        continue;
+      }
+      if (whole.contains(file.name()) || link(own)) {
+        whole.add(file.name());
+        shared += file.bytes();
+      }
+    }
+    return shared;
+  }
+
+  private boolean link(Path own) throws IOException {
+    try {
+      return RecordRebuild.isSound(own)
+          && Files.exists(Files.createLink(folder.resolve(own.getFileName()), own));
+    } catch (NoSuchFileException _) {
+      return false; // It has just retired.
+    }
   }
 
   /** The chunks to {@link #write}, in this order. */

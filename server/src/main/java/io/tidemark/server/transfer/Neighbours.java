@@ -3,9 +3,12 @@ package io.tidemark.server.transfer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Futures;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.CallFailedException;
 import io.tidemark.server.peer.Calls;
+import io.tidemark.store.engine.rocks.recordfile.FileBytes;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** The other members, as a replica that is catching up deals with them. */
 final class Neighbours {
@@ -44,6 +48,17 @@ final class Neighbours {
   /** Fails with a {@link CallFailedException}. */
   CompletableFuture<byte[]> ask(String peer, TransferCall request) {
     return calls.call(peer, request.encode(), DEADLINE);
+  }
+
+  Set<String> names() {
+    return config.get().peers().stream().map(NodeConfig.Member::name).collect(Collectors.toSet());
+  }
+
+  /** A peer's file of the record that follows a sequence number. */
+  FileBytes recordFileAfter(String peer, long seqno) {
+    return (offset, length) ->
+        Futures.getChecked(
+            ask(peer, new TransferCall.RecordBytes(seqno, offset, length)), IOException.class);
   }
 
   /** Asks everyone to keep the log after {@code seqno}, since any of them may lead by then. */

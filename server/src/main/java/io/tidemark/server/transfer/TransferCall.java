@@ -38,6 +38,9 @@ sealed interface TransferCall {
   /** The reply is a page of what is left of the state. */
   record Salvage(DamagedState.Wanted wanted) implements TransferCall {}
 
+  /** The reply is some bytes of the record's file that follows a sequence number, if any. */
+  record RecordBytes(long after, long offset, int length) implements TransferCall {}
+
   default byte[] encode() {
     var out = TransferRequest.newBuilder();
     switch (this) {
@@ -48,6 +51,8 @@ sealed interface TransferCall {
       case Read(long id, Chunk chunk) ->
           out.getReadBuilder().setCheckpoint(id).setFile(chunk.file()).setOffset(chunk.offset());
       case Doubt(int file) -> out.setDoubt(file);
+      case RecordBytes(long after, long offset, int length) ->
+          out.getRecordBytesBuilder().setAfter(after).setOffset(offset).setLength(length);
       case Done() -> out.setDone(true);
       case Survey() -> out.setSurvey(true);
       case Salvage(DamagedState.Wanted(Bytes from, long after, long through)) ->
@@ -60,6 +65,7 @@ sealed interface TransferCall {
     var in = TransferRequest.parseFrom(bytes);
     var read = in.getRead();
     var rows = in.getSalvage();
+    var part = in.getRecordBytes();
     return switch (in.getKindCase()) {
       case POSITION -> new Position();
       case LOG_POSITION -> new InLog(in.getLogPosition());
@@ -67,6 +73,7 @@ sealed interface TransferCall {
       case OFFER -> new Offer(in.getOffer());
       case READ -> new Read(read.getCheckpoint(), new Chunk(read.getFile(), read.getOffset()));
       case DOUBT -> new Doubt(in.getDoubt());
+      case RECORD_BYTES -> new RecordBytes(part.getAfter(), part.getOffset(), part.getLength());
       case DONE -> new Done();
       case SURVEY -> new Survey();
       case SALVAGE ->

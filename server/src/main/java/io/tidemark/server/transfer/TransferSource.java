@@ -27,6 +27,9 @@ final class TransferSource {
   /** A checkpoint keeps files that compaction has replaced. Below this much free disk, it goes. */
   private static final long RESERVE_BYTES = 512L << 20;
 
+  /** More than the longest row, and less than a frame between nodes. */
+  private static final int MOST_RECORD_BYTES = 8 << 20;
+
   private record Hold(long seqno, long renewedNanos) {}
 
   private final Folders folders;
@@ -91,6 +94,8 @@ final class TransferSource {
       case TransferCall.Survey() -> PeerDamagedState.answerSurvey(damagedState, isSound());
       case TransferCall.Salvage(DamagedState.Wanted wanted) ->
           PeerDamagedState.answer(damagedState, wanted);
+      case TransferCall.RecordBytes(long after, long offset, int length) ->
+          engine.recordFileAfter(after).read(offset, Math.clamp(length, 0, MOST_RECORD_BYTES));
       case TransferCall.Done() -> {
         discard(offered.remove(peer));
         yield new byte[0];

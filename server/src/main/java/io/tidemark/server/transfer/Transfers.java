@@ -10,12 +10,15 @@ import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
 import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.engine.rocks.UnusableState;
+import io.tidemark.store.engine.rocks.recordfile.FileBytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -58,6 +61,14 @@ public final class Transfers implements AutoCloseable {
     default void replayTo(LogPosition position)
         throws IOException, ExecutionException, InterruptedException {}
 
+    /**
+     * Begins an attempt at a repair: replaces single files, if no more is damaged. It says whether
+     * that has made a checkpoint needless, or may yet do so.
+     */
+    default boolean replacesFiles(String leader) {
+      return false;
+    }
+
     /** How much disk a checkpoint must leave free. */
     default long reserveBytes() {
       return 0;
@@ -93,6 +104,7 @@ public final class Transfers implements AutoCloseable {
 
   private final AtomicBoolean fetching = new AtomicBoolean();
   private final TransferSource source;
+  private final Neighbours neighbours;
   private final Fetcher fetcher;
   private final CatchUp catchUp;
   private final RangeRepairDriver repairDriver;
@@ -121,7 +133,7 @@ public final class Transfers implements AutoCloseable {
             log,
             new Pacer(BYTES_PER_SECOND, Chunk.MAX_DATA_BYTES, Duration.ofMinutes(1)));
     var calls = peers.openCalls(Topic.TRANSFER, this::serve);
-    var neighbours = new Neighbours(config, calls);
+    neighbours = new Neighbours(config, calls);
     this.engine = engine;
     catchUp = new CatchUp(folders, neighbours);
     fetcher = new Fetcher(folders, neighbours, catchUp);
@@ -161,6 +173,13 @@ public final class Transfers implements AutoCloseable {
     begin(true, leader, throughSeqno, installer);
   }
 
+  /** The copies of a file of the record that the peers which answer may have, the nearest first. */
+  public List<FileBytes> peersCopiesOf(RecordFileId file, String leader) {
+    return neighbours.sourcesThrough(file.after() + 1, leader, neighbours.names()).stream()
+        .map(peer -> neighbours.recordFileAfter(peer, file.after()))
+        .toList();
+  }
+
   public boolean isFetching() {
     return fetching.get();
   }
@@ -187,6 +206,9 @@ public final class Transfers implements AutoCloseable {
 
   private void repair(String leader, long throughSeqno, Installer installer)
       throws InterruptedException {
+    if (installer.replacesFiles(leader)) {
+      return;
+    }
     fetcher.forgetInstall();
     RangeRepairDriver.Finding finding = repairDriver.attempt(installer, fetcher.foreign());
     if (finding != RangeRepairDriver.Finding.PUT_TOGETHER) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.log.Log;
@@ -17,9 +18,11 @@ import io.tidemark.replica.Batches;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchWriter;
+import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +58,9 @@ final class ArchivedCluster {
   /** The size of a row that each transaction appends to {@link #RECORD}, if any. */
   int appendedBytes;
 
+  /** How far the next seal retires the record. */
+  TxId retiredThrough = TxId.ZERO;
+
   long term;
   long millis = 1_000_000;
 
@@ -73,6 +80,18 @@ final class ArchivedCluster {
       @Nullable Duration retention,
       Random random,
       Path scratch) {
+    this(archive, state, start, retention, random, scratch, () -> copyOf(state, start));
+  }
+
+  /** The same, with each node's engine from a source. It must be at the start. */
+  ArchivedCluster(
+      Archive archive,
+      MemoryEngine state,
+      LogPosition start,
+      @Nullable Duration retention,
+      Random random,
+      Path scratch,
+      Supplier<Engine> engines) {
     this.archive = archive;
     this.committed = state;
     this.end = start;
@@ -81,8 +100,16 @@ final class ArchivedCluster {
     this.random = random;
     this.scratch = scratch;
     for (int turn = 0; turn < 3; turn++) {
-      nodes.add(new Node(turn));
+      nodes.add(new Node(turn, engines.get()));
     }
+  }
+
+  private static Engine copyOf(MemoryEngine state, LogPosition start) {
+    var copy = new MemoryEngine();
+    if (start.seqno() > 0) {
+      copy.replaceWith(state.durableBatches());
+    }
+    return copy;
   }
 
   ArchiveRetention retention() {
@@ -103,7 +130,20 @@ final class ArchivedCluster {
 
   /** Commits an entry of a few transactions. The nodes learn of it when they next run. */
   void commit() {
-    LogEntry entry = entry(term, end.seqno() + 1);
+    commit(entry(term, end.seqno() + 1));
+  }
+
+  /** Commits a new horizon, which ends a file of the record. */
+  void sealPeriod() {
+    var writer = new BatchWriter();
+    writer.beginDated(term, end.seqno() + 1, millis, true);
+    var horizon = new Horizon(end.seqno(), 0, 0, 0, retiredThrough, 0, 0, 0, List.of());
+    writer.write(Space.of(Horizon.TABLE).key(Horizon.KEY), Json.write(horizon).array());
+    writer.endTransaction();
+    commit(new LogEntry(term, end.seqno() + 1, 1, LogEntry.Kind.DATA, writer.seal().payload()));
+  }
+
+  private void commit(LogEntry entry) {
     entries.add(entry);
     end = end.after(entry);
     committed.apply(List.of(Batches.of(entry)));
@@ -149,17 +189,17 @@ final class ArchivedCluster {
 
   final class Node implements Archiver.Host {
     final SegmentedLog log = SegmentedLog.open(new SimulatedDisk(random), TINY, random, 0);
-    private final MemoryEngine engine = new MemoryEngine();
+    private final Engine engine;
     private final int turn;
     Archiver archiver;
     private StateCopier copier;
 
-    Node(int turn) {
+    Node(int turn, Engine engine) {
+      this.engine = engine;
       this.turn = turn;
       if (end.seqno() > 0) {
         log.log().reset(end);
         log.writer().step();
-        engine.replaceWith(committed.durableBatches());
       }
       restart(log.reader().base());
     }

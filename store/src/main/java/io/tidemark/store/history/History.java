@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.View;
 import java.time.Duration;
 import java.util.Comparator;
@@ -133,6 +134,17 @@ public final class History {
    */
   public StateDigest.Part digest(
       String owner, TxId version, Bytes after, long mostBytes, BooleanSupplier abandoned) {
+    return digest(owner, version, after, Omissions.NONE, mostBytes, abandoned);
+  }
+
+  /** The same, without some of the record. All parts of one digest must omit the same. */
+  public StateDigest.Part digest(
+      String owner,
+      TxId version,
+      Bytes after,
+      Omissions omitted,
+      long mostBytes,
+      BooleanSupplier abandoned) {
     Runnable pulse =
         () -> {
           if (abandoned.getAsBoolean()) {
@@ -142,11 +154,18 @@ public final class History {
         };
     pulse.run();
     try (View view = engine.viewAt(version)) {
-      var part = StateDigest.partOf(view, after, mostBytes, pulse);
+      var part = StateDigest.partOf(view, after, omitted, mostBytes, pulse);
       if (part.last() == null) {
         endHold(owner, version);
       }
       return part;
+    }
+  }
+
+  /** The first of a version's whole files of the record that follow a sequence number. */
+  public List<RecordFileId> recordFiles(TxId version, long after, int most) {
+    try (View view = engine.viewAt(version)) {
+      return view.recordFiles().stream().filter(file -> file.after() >= after).limit(most).toList();
     }
   }
 

@@ -51,10 +51,15 @@ final class Rows implements AutoCloseable {
    * @param wantedBytes it reads little more than this ahead
    */
   Rows(View view, Bytes after, boolean withFrozen, long wantedBytes) {
+    this(view, after, withFrozen, Omissions.NONE, wantedBytes);
+  }
+
+  /** The same, without some of the record. */
+  Rows(View view, Bytes after, boolean withFrozen, Omissions omitted, long wantedBytes) {
     this.view = view;
     this.wantedBytes = wantedBytes;
     storedBytesInPiece.put(Family.LARGE, LEAST_STORED_BYTES); // Its table files hold only keys.
-    uncut = StateOrder.sectionsAfter(view, after);
+    uncut = StateOrder.sectionsAfter(view, after, omitted);
     uncut.removeIf(section -> !withFrozen && section.family() == Family.REQUESTS);
   }
 

@@ -30,22 +30,28 @@ public record StateDigest(TxId version, long keys, String hash) {
    * that release's request IDs too, so use it to check a copy and never to compare replicas.
    */
   public static StateDigest of(View view) {
-    return hash(view, Bytes.EMPTY, Long.MAX_VALUE, () -> {}, /* withFrozen= */ true).digest();
+    return hash(view, Bytes.EMPTY, Omissions.NONE, Long.MAX_VALUE, () -> {}, /* withFrozen= */ true)
+        .digest();
   }
 
   /** Ends with the row that reaches {@code mostBytes}, so replicas that agree end alike. */
-  static Part partOf(View view, Bytes after, long mostBytes, Runnable pulse) {
-    return hash(view, after, mostBytes, pulse, /* withFrozen= */ false);
+  static Part partOf(View view, Bytes after, Omissions omitted, long mostBytes, Runnable pulse) {
+    return hash(view, after, omitted, mostBytes, pulse, /* withFrozen= */ false);
   }
 
   private static Part hash(
-      View view, Bytes after, long mostBytes, Runnable pulse, boolean withFrozen) {
+      View view,
+      Bytes after,
+      Omissions omitted,
+      long mostBytes,
+      Runnable pulse,
+      boolean withFrozen) {
     Hasher hasher = Hashing.sha256().newHasher();
     ByteWriter unhashed = new ByteWriter(2 * HASHED_AT_ONCE);
     long keys = 0;
     long bytes = 0;
     Bytes last = null;
-    try (Rows rows = new Rows(view, after, withFrozen, mostBytes)) {
+    try (Rows rows = new Rows(view, after, withFrozen, omitted, mostBytes)) {
       while (last == null && rows.appendNext(unhashed)) {
         last = bytes + unhashed.size() >= mostBytes ? rows.key() : null;
         if (unhashed.size() >= HASHED_AT_ONCE) {

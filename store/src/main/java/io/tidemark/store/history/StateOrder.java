@@ -1,5 +1,6 @@
 package io.tidemark.store.history;
 
+import com.google.common.collect.Range;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.RecordKey;
@@ -25,7 +26,7 @@ final class StateOrder {
   private StateOrder() {}
 
   /** The sections with the rows after a stored key, or with all rows if that is empty. */
-  static Deque<StateSection> sectionsAfter(View view, Bytes last) {
+  static Deque<StateSection> sectionsAfter(View view, Bytes last, Omissions omitted) {
     byte[] next = last.isEmpty() ? new byte[1] : last.successor().array();
     Deque<StateSection> sections = new ArrayDeque<>();
     for (Family family : Family.values()) {
@@ -34,7 +35,7 @@ final class StateOrder {
         continue;
       }
       if (family == Family.RECORD) {
-        addStretches(view, isBegun ? last : Bytes.EMPTY, sections);
+        addStretches(view, isBegun ? last : Bytes.EMPTY, omitted, sections);
       } else {
         byte[] from = isBegun ? next : new byte[] {family.code()};
         sections.add(new StateSection(from, new byte[] {family.code(), (byte) 0xFF}, 0, 0));
@@ -46,7 +47,8 @@ final class StateOrder {
     return sections;
   }
 
-  private static void addStretches(View view, Bytes last, Deque<StateSection> sections) {
+  private static void addStretches(
+      View view, Bytes last, Omissions omitted, Deque<StateSection> sections) {
     if (!last.isEmpty() && !RecordKey.isStamped(last)) {
       throw notAPlace();
     }
@@ -58,8 +60,13 @@ final class StateOrder {
     byte[] end = {Family.RECORD.code(), RecordKey.MARK};
     byte[] from = last.isEmpty() ? start : last.successor().array();
     long after = Math.max(0, (seqno - 1) / STRETCH * STRETCH);
-    for (; after < view.position().seqno(); after += STRETCH, from = start) {
-      sections.add(new StateSection(from, end, after, after + STRETCH));
+    for (; after < view.position().seqno(); after += STRETCH) {
+      for (Range<Long> kept : omitted.keptOf(after, after + STRETCH)) {
+        if (kept.upperEndpoint() >= seqno) {
+          byte[] first = kept.lowerEndpoint() < Math.max(1, seqno) ? from : start;
+          sections.add(new StateSection(first, end, kept.lowerEndpoint(), kept.upperEndpoint()));
+        }
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package io.tidemark.store.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import com.google.common.reflect.Reflection;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -74,6 +77,30 @@ class RowsTest {
   static void close() {
     engine.close();
     model = null;
+  }
+
+  @Test
+  void aDigestInPartsHasEachAppendedRowOnceButForTheOmittedSpans() {
+    var engine = new MemoryEngine();
+    var writer = new BatchWriter();
+    writer.begin(1, 1, 0);
+    for (long seqno = 1; seqno <= 12; seqno++) {
+      Bytes key = RecordKey.of(Bytes.utf8("owner" + seqno % 3), seqno, 0);
+      writer.insert(new Space(Family.RECORD, "r").key(key), new byte[1]);
+      writer.endTransaction();
+    }
+    engine.apply(List.of(writer.seal()));
+    var omitted =
+        new Omissions(
+            ImmutableRangeSet.copyOf(List.of(Range.openClosed(3L, 5L), Range.openClosed(8L, 9L))));
+
+    List<Long> seqnos = new ArrayList<>();
+    for (Bytes after = Bytes.EMPTY; after != null; ) {
+      after = StateDigest.partOf(engine.view(), after, omitted, 1, () -> {}).last();
+      Optional.ofNullable(after).map(RecordKey::seqno).ifPresent(seqnos::add);
+    }
+
+    assertThat(seqnos).containsExactly(3L, 1L, 2L, 6L, 7L, 8L, 12L, 10L, 11L);
   }
 
   @Test
@@ -147,7 +174,7 @@ class RowsTest {
     List<StateDigest.Part> parts = new ArrayList<>();
     try (View view = of.viewAt(past)) {
       for (Bytes after = Bytes.EMPTY; after != null; after = parts.getLast().last()) {
-        parts.add(StateDigest.partOf(view, after, 5_000_000, () -> {}));
+        parts.add(StateDigest.partOf(view, after, Omissions.NONE, 5_000_000, () -> {}));
       }
     }
     return parts;

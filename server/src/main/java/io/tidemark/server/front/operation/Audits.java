@@ -1,8 +1,12 @@
 package io.tidemark.server.front.operation;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.replica.answer.ReadRights;
@@ -11,8 +15,10 @@ import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.history.History;
+import io.tidemark.store.history.Omissions;
 import io.tidemark.store.history.Pin;
 import io.tidemark.store.history.StateDigest;
 import io.tidemark.wire.Wire;
@@ -22,6 +28,7 @@ import io.tidemark.wire.v1.HistoryReply;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.PinReply;
 import io.tidemark.wire.v1.PinRequest;
+import io.tidemark.wire.v1.RecordSpan;
 import io.tidemark.wire.v1.Value;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Requests about the committed past: a key's history, pins and digests. */
 final class Audits {
+  private static final int MOST_RECORD_SPANS = 10_000;
+
   private final ReplicaService replica;
   private final Sources sources;
   private final History history;
@@ -92,6 +101,7 @@ final class Audits {
                   owner(caller),
                   at.join(),
                   Wire.bytes(request.getAfterKey()),
+                  omissionsOf(request),
                   mostBytes,
                   origin::isGone);
           DigestReply.Builder reply =
@@ -100,8 +110,32 @@ final class Audits {
                   .setDigest(ByteString.fromHex(part.digest().hash()))
                   .setKeys(part.digest().keys());
           Optional.ofNullable(part.last()).map(Wire::bytes).ifPresent(reply::setLastKey);
+          if (request.hasRecordFilesAfter()) {
+            for (RecordFileId file :
+                history.recordFiles(at.join(), request.getRecordFilesAfter(), MOST_RECORD_SPANS)) {
+              reply
+                  .addRecordFilesBuilder()
+                  .setAfter(file.after())
+                  .setThrough(file.through())
+                  .setHash(ByteString.copyFrom(file.hash().asBytes()));
+            }
+          }
           return reply.build();
         });
+  }
+
+  private static Omissions omissionsOf(DigestRequest request) {
+    if (request.getWithoutCount() > MOST_RECORD_SPANS) {
+      throw TidemarkException.badRequest("a digest can leave out at most 10,000 spans");
+    }
+    RangeSet<Long> seqnos = TreeRangeSet.create();
+    for (RecordSpan span : request.getWithoutList()) {
+      if (span.getAfter() < 0 || span.getAfter() >= span.getThrough()) {
+        throw TidemarkException.badRequest("a span to leave out must end after its start");
+      }
+      seqnos.add(Range.openClosed(span.getAfter(), span.getThrough()));
+    }
+    return new Omissions(seqnos);
   }
 
   /** Whose pins a caller may renew and release. */

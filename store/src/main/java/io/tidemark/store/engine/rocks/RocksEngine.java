@@ -106,13 +106,18 @@ public final class RocksEngine implements Engine {
     return state.database().damage().or(state.record().files()::damage);
   }
 
+  /** Whether there is {@link #damage}, and all of it is in files of the record. */
+  public boolean hasOnlyRecordDamage() {
+    return state.database().damage().isEmpty() && damage().isPresent();
+  }
+
   /**
-   * The files of the record that are damaged, unless the rest of the state is too. Each can be made
-   * again by itself, and given to {@link #replaceRecordFile}.
+   * The files of the record that are damaged. Each can be made again by itself, and given to {@link
+   * #replaceRecordFile}.
    */
   public synchronized List<RecordFileId> damagedRecordFiles() {
     requireOpen();
-    return state.database().damage().isPresent() ? List.of() : state.damagedRecordFiles();
+    return state.damagedRecordFiles();
   }
 
   /** Moves a sound file, on the same disk, into the place of a damaged one. */

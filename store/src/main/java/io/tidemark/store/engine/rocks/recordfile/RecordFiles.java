@@ -280,6 +280,7 @@ public final class RecordFiles {
   public synchronized void replace(RecordFileId id, Path sound) throws IOException {
     for (RecordFile file : touching(id.after(), id.through())) {
       if (!closed && file instanceof FinishedFile && id.equals(file.id())) {
+        RecordFolder.sync(sound);
         Files.move(sound, folder.resolve(id.fileName()), StandardCopyOption.ATOMIC_MOVE);
         RecordFolder.sync(folder);
         if (file.number() < firstUnfiltered) {

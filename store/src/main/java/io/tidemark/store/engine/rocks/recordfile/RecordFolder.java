@@ -27,8 +27,8 @@ final class RecordFolder {
     }
   }
 
-  static void sync(Path folder) throws IOException {
-    try (PlainFile opened = PlainFile.toRead(folder)) {
+  static void sync(Path fileOrFolder) throws IOException {
+    try (PlainFile opened = PlainFile.toRead(fileOrFolder)) {
       opened.sync();
     }
   }

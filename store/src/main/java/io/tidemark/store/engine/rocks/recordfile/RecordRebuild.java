@@ -3,12 +3,15 @@ package io.tidemark.store.engine.rocks.recordfile;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.RecordFileId;
+import io.tidemark.store.engine.rocks.db.DataFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.OptionalInt;
 
 /**
  * Makes one file of the record again, from other copies of it or from the log. The file appears in
@@ -31,6 +34,27 @@ public final class RecordRebuild implements AutoCloseable {
     file = new GrowingFile(temporary, 0, id.after());
     seqno = id.after();
     rows = new NewRows(this::seqno);
+  }
+
+  /** Reads a finished file, and throws {@code DAMAGED} unless it matches its checksum. */
+  public static void requireSound(Path file) {
+    DataFiles.check(file, OptionalInt.of(FinishedFile.CHECKSUM), _ -> {});
+    RecordFileId id = RecordFileId.parse(file.getFileName().toString()).orElseThrow();
+    try (PlainFile opened = PlainFile.toRead(file)) {
+      var _ = StoredIndex.read(id, opened, opened.size()); // It fails under another file's name.
+    } catch (IOException | FormatException e) {
+      throw RecordFolder.unreadable(file, e);
+    }
+  }
+
+  /** Whether a finished file exists, and matches its checksum. */
+  public static boolean isSound(Path file) {
+    try {
+      requireSound(file);
+      return true;
+    } catch (EngineException _) {
+      return false;
+    }
   }
 
   /**
