@@ -1,5 +1,6 @@
 package io.tidemark.store.data;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Check;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -133,6 +134,24 @@ public final class ByteWriter {
 
   public byte[] toArray() {
     return Arrays.copyOf(array, size);
+  }
+
+  /** As {@link #putNumber}, with no branch on the length, where a processor cannot guess that. */
+  @CanIgnoreReturnValue
+  public ByteWriter putErraticNumber(long value) {
+    if (value >>> (7 * Long.BYTES) != 0) {
+      return putNumber(value);
+    }
+    reserve(Long.BYTES);
+    int length = numberBytes(value);
+    // Opens gaps between the groups of 28 bits, then between those of 14, and of 7.
+    long bits = (value & 0x0FFFFFFFL) | (value & 0x00FFFFFF_F0000000L) << 4;
+    bits = (bits & 0x00003FFF_00003FFFL) | (bits & 0x0FFFC000_0FFFC000L) << 2;
+    bits = (bits & 0x007F007F_007F007FL) | (bits & 0x3F803F80_3F803F80L) << 1;
+    long more = 0x00808080_80808080L >>> (Long.SIZE - Byte.SIZE * length);
+    LONG.set(array, size, Long.reverseBytes(bits | more));
+    size += length;
+    return this;
   }
 
   private void reserve(int bytes) {

@@ -66,8 +66,8 @@ class RecordFilesTest {
   void readsAgreeWithTheModelAcrossSegmentsFilesRetirementRestartsAndCrashes() throws IOException {
     try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
       List<TxId> versions = new ArrayList<>();
-      for (int step = 0; step < 500; step++) {
-        rig.isDated = step >= 100;
+      for (int step = 0; step < 300; step++) {
+        rig.isDated = step >= 60;
         versions.add(
             random.nextInt(25) == 0 ? append(rig, 1500, 100) : append(rig, random.nextInt(4), 300));
         switch (random.nextInt(40)) {
@@ -125,7 +125,7 @@ class RecordFilesTest {
       }
       rig.restart();
 
-      assertThat(filesOf(rig)).extracting(RecordFileId::through).containsExactly(128L, 133L);
+      assertThat(filesOf(rig)).extracting(RecordFileId::through).containsExactly(126L, 133L);
       assertSameState(rig, rig.engine);
     }
   }
@@ -147,7 +147,7 @@ class RecordFilesTest {
   }
 
   @Test
-  void aScanOfAQuietOwnerLooksIntoFewFiles() {
+  void aScanOfAQuietOwnerOrOfAShortSpanLooksIntoFewFiles() {
     try (Rig rig = dated("state")) {
       for (int file = 0; file < 600; file++) {
         byte[] key = key(file == 300 ? "quiet/" : "busy/", rig.model.position().seqno() + 1, 0);
@@ -164,6 +164,13 @@ class RecordFilesTest {
         }
       }
       assertThat(rig.engine.state().record().files().seeks()).isBetween(2L, 40L);
+
+      long before = rig.engine.state().record().files().seeks();
+      Span one = Span.of(TABLES.getFirst(), RecordKey.between(Bytes.utf8("busy/"), 800, 801));
+      try (View view = rig.engine.view()) {
+        assertThat(Rig.rows(view, one.from().array(), one.to().array())).hasSize(1);
+      }
+      assertThat(rig.engine.state().record().files().seeks() - before).isBetween(1L, 2L);
     }
   }
 

@@ -37,12 +37,12 @@ public record OwnerRange(byte[] marked, ScanRange range) {
   }
 
   /** No row in the range has an earlier sequence number. */
-  long leastSeqno() {
+  public long leastSeqno() {
     return seqnoAt(range.from());
   }
 
   /** No row in the range has a later sequence number. */
-  long greatestSeqno() {
+  public long greatestSeqno() {
     return seqnoAt(range.to());
   }
 

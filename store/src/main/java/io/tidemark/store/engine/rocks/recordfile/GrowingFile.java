@@ -25,7 +25,8 @@ final class GrowingFile implements RecordFile, AutoCloseable {
   private final long number;
   private final long after;
   private final Phrases phrases = new Phrases();
-  private final GrowingIndex index = new GrowingIndex(phrases.text());
+  private final RowTable table = new RowTable();
+  private final GrowingIndex index = new GrowingIndex(table, phrases.text());
   private final Sums sums = new Sums();
   private final RecordRow copied = new RecordRow();
 
@@ -104,6 +105,11 @@ final class GrowingFile implements RecordFile, AutoCloseable {
     return index;
   }
 
+  /** See {@link RowTable#weight}. */
+  int indexWeight() {
+    return table.weight();
+  }
+
   /** What its rows take, written or not. */
   int rowBytes() {
     return written + unwritten.size();
@@ -113,14 +119,14 @@ final class GrowingFile implements RecordFile, AutoCloseable {
     int start = Frames.begin(unwritten);
     row.encode(after, phrases, unwritten);
     Frames.end(unwritten, start, after, (long) written + start);
-    row.addTo(phrases, index, rowBytes());
+    row.addTo(phrases, table, rowBytes());
   }
 
   /** Adds the frame that another copy of this file has where this one ends. */
   void addCopy(Frames frames) {
     copied.decode(frames.body(), after, phrases.text());
     frames.copyTo(unwritten);
-    copied.addTo(phrases, index, rowBytes());
+    copied.addTo(phrases, table, rowBytes());
   }
 
   boolean isWriteDue() {
@@ -200,6 +206,7 @@ final class GrowingFile implements RecordFile, AutoCloseable {
   }
 
   private void noteWritten() {
+    table.publish();
     sums.add(unwritten);
     Sums.Prefix prefix = sums.soFar();
     prefixes.put(prefix.bytes(), prefix);

@@ -1,32 +1,29 @@
 package io.tidemark.store.engine.rocks.recordfile;
 
-import io.tidemark.store.data.KeyHash;
+import io.tidemark.api.Bytes;
 import io.tidemark.store.engine.Halving;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.record.OwnerRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The index of a file that is not finished, in memory. One thread adds to it. Readers hold its lock
- * only to take references to arrays, whose filled parts never change.
+ * The index of a file that is not finished, in memory. It groups the rows of a {@link RowTable} by
+ * owner only when somebody asks, so the drain neither pays for that nor waits for its locks.
  */
 final class GrowingIndex implements FileIndex {
-  private static final int ROW_WEIGHT = 16;
-  private static final int OWNER_WEIGHT = 80;
-
   /** A marked owner, and the indexes of its rows. */
   static final class Owner {
     final byte[] marked;
-    private final int hash;
     private int[] rows = new int[4];
     private int count;
 
-    private Owner(byte[] marked, int hash) {
+    private Owner(byte[] marked) {
       this.marked = marked;
-      this.hash = hash;
     }
   }
 
@@ -68,52 +65,30 @@ final class GrowingIndex implements FileIndex {
 
   private final byte[] phrases;
   private final List<Owner> owners = new ArrayList<>();
-  private @Nullable Owner[] slots = new Owner[64];
-  private long[] stamps = new long[64];
+  private final Map<Bytes, Owner> ownersByName = new HashMap<>();
+  private final RowTable table;
 
-  /** Where each row starts, and then where the last one ends. */
-  private int[] offsets = new int[stamps.length + 1];
-
-  private int count;
-  private int weight;
+  /** The rows that are in their owners' lists. */
+  private RowTable.Published grouped;
 
   private final Object sorting = new Object();
   private Sorted sorted = new Sorted(List.of(), new int[1]);
 
-  GrowingIndex(byte[] phrases) {
+  /** Takes a table that is still empty. */
+  GrowingIndex(RowTable table, byte[] phrases) {
+    this.table = table;
     this.phrases = phrases;
+    grouped = table.published();
   }
 
-  /** Adds the next row, by its marked owner and where its frame ends. */
-  synchronized void add(byte[] array, int from, int to, long stamp, int endOffset) {
-    Owner owner = find(array, from, to);
-    if (owner == null) {
-      owner = addOwner(Arrays.copyOfRange(array, from, to));
-    }
-    if (owner.count == owner.rows.length) {
-      owner.rows = Arrays.copyOf(owner.rows, 2 * owner.count);
-    }
-    if (count == stamps.length) {
-      stamps = Arrays.copyOf(stamps, 2 * count);
-      offsets = Arrays.copyOf(offsets, 2 * count + 1);
-    }
-    owner.rows[owner.count++] = count;
-    stamps[count++] = stamp;
-    offsets[count] = endOffset;
-    weight += ROW_WEIGHT;
+  RowList rows() {
+    RowTable.Published all = table.published();
+    return new RowList(null, all.count(), all.stamps(), all.offsets());
   }
 
-  /** About how much memory it needs. This decides where files end, so it is part of the format. */
-  int weight() {
-    return weight;
-  }
-
-  synchronized RowList rows() {
-    return new RowList(null, count, stamps, offsets);
-  }
-
+  /** At least those that it had when the owner was found. */
   synchronized RowList rowsOf(Owner owner) {
-    return new RowList(owner.rows, owner.count, stamps, offsets);
+    return new RowList(owner.rows, owner.count, grouped.stamps(), grouped.offsets());
   }
 
   List<Owner> ownersInOrder() {
@@ -175,7 +150,8 @@ final class GrowingIndex implements FileIndex {
     OwnerRange first = OwnerRange.startOf(range);
     if (first != null && first.covers(range)) {
       synchronized (this) {
-        Owner owner = find(first.marked(), 0, first.marked().length);
+        group();
+        Owner owner = ownersByName.get(Bytes.wrap(first.marked()));
         return owner == null ? List.of() : List.of(owner);
       }
     }
@@ -190,7 +166,9 @@ final class GrowingIndex implements FileIndex {
     synchronized (sorting) {
       List<Owner> all;
       synchronized (this) {
-        if (owners.size() == sorted.owners.size() && count <= sorted.rows() + sorted.rows() / 4) {
+        group();
+        if (owners.size() == sorted.owners.size()
+            && grouped.count() <= sorted.rows() + sorted.rows() / 4) {
           return sorted;
         }
         all = new ArrayList<>(sorted.owners);
@@ -206,35 +184,21 @@ final class GrowingIndex implements FileIndex {
     }
   }
 
-  private @Nullable Owner find(byte[] array, int from, int to) {
-    int hash = (int) KeyHash.of(array, from, to - from);
-    for (int slot = hash; ; slot++) {
-      Owner owner = slots[slot & (slots.length - 1)];
-      if (owner == null
-          || (owner.hash == hash
-              && Arrays.equals(owner.marked, 0, owner.marked.length, array, from, to))) {
-        return owner;
+  private void group() {
+    RowTable.Published all = table.published();
+    all.forEachOwnerFrom(
+        grouped.namesEnd(),
+        marked -> {
+          owners.add(new Owner(marked));
+          ownersByName.put(Bytes.wrap(marked), owners.getLast());
+        });
+    for (int row = grouped.count(); row < all.count(); row++) {
+      Owner owner = owners.get(all.owners()[row]);
+      if (owner.count == owner.rows.length) {
+        owner.rows = Arrays.copyOf(owner.rows, 2 * owner.count);
       }
+      owner.rows[owner.count++] = row;
     }
-  }
-
-  private Owner addOwner(byte[] marked) {
-    if (2 * owners.size() >= slots.length) {
-      slots = new Owner[4 * slots.length];
-      owners.forEach(this::putInSlot);
-    }
-    var owner = new Owner(marked, (int) KeyHash.of(marked));
-    putInSlot(owner);
-    owners.add(owner);
-    weight += OWNER_WEIGHT + marked.length;
-    return owner;
-  }
-
-  private void putInSlot(Owner owner) {
-    int slot = owner.hash & (slots.length - 1);
-    while (slots[slot] != null) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    slots[slot] = owner;
+    grouped = all;
   }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 final class IndexEncoder {
   private static final int LEAF_BYTES = 4096;
   private static final int BYTES_BETWEEN_SAMPLES = 64 << 10;
+  private static final int PREFETCHED = 64;
 
   private final RecordFileId id;
   private final ByteWriter out;
@@ -17,9 +18,12 @@ final class IndexEncoder {
 
   // Of the leaf that is being written, if it has any rows.
   private int leafStart;
-  private int leafRows;
+  private int leafRowBytes;
   private byte[] firstKey = {};
   private byte[] lastOwner = {};
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
+  private long prefetchSink;
 
   private IndexEncoder(RecordFileId id, int expectedBytes) {
     this.id = id;
@@ -28,7 +32,7 @@ final class IndexEncoder {
 
   /** All that follows the file's rows, but for its last checksum. */
   static ByteWriter encode(RecordFileId id, GrowingIndex index, Phrases phrases) {
-    var encoder = new IndexEncoder(id, index.weight() / 2);
+    var encoder = new IndexEncoder(id, Long.BYTES * index.rows().count());
     for (GrowingIndex.Owner owner : index.ownersInOrder()) {
       GrowingIndex.RowList rows = index.rowsOf(owner);
       for (int row = 0; row < rows.count(); ) {
@@ -42,8 +46,8 @@ final class IndexEncoder {
 
   /** Puts an owner's rows from one on, until the leaf is full, and returns where it ended. */
   private int putGroup(byte[] owner, GrowingIndex.RowList rows, int first) {
-    int shared = leafRows == 0 ? 0 : Arrays.mismatch(lastOwner, owner);
-    if (leafRows == 0) {
+    int shared = leafRowBytes == 0 ? 0 : Arrays.mismatch(lastOwner, owner);
+    if (leafRowBytes == 0) {
       leafStart = Frames.begin(out);
       firstKey = Place.key(owner, 0, owner.length, rows.stamp(first));
     }
@@ -55,30 +59,42 @@ final class IndexEncoder {
     int offset = 0;
     int row = first;
     do {
+      if (row % PREFETCHED == 0) {
+        prefetch(rows, row);
+      }
       long stamp = rows.stamp(row);
       int number = Place.numberOf(stamp);
-      entries.putNumber(Place.seqnoOf(stamp) - seqno).putNumber((long) rows.offset(row) - offset);
-      entries.putNumber(2L * rows.length(row) + Integer.signum(number));
+      entries
+          .putErraticNumber(Place.seqnoOf(stamp) - seqno)
+          .putErraticNumber((long) rows.offset(row) - offset);
+      entries.putErraticNumber(2L * rows.length(row) + Integer.signum(number));
       if (number > 0) {
         entries.putNumber(number);
       }
+      leafRowBytes += rows.length(row);
       seqno = Place.seqnoOf(stamp);
       offset = rows.offset(row++);
     } while (row < rows.count() && entries.size() < room);
     out.putSized(entries.array(), 0, entries.size());
-    leafRows += row - first;
     if (entries.size() >= room) {
       endLeaf();
     }
     return row;
   }
 
+  /** An owner's rows lie far apart, so this fetches the next few at once. */
+  private void prefetch(GrowingIndex.RowList rows, int from) {
+    for (int row = from; row < Math.min(from + PREFETCHED, rows.count()); row++) {
+      prefetchSink += rows.stamp(row) + rows.offset(row);
+    }
+  }
+
   private void endLeaf() {
-    if (leafRows > 0) {
+    if (leafRowBytes > 0) {
       endFrame(leafStart);
-      leaves.putNumber((long) out.size() - leafStart).putNumber(leafRows);
+      leaves.putNumber((long) out.size() - leafStart).putNumber(leafRowBytes);
       leaves.putSized(firstKey, 0, firstKey.length);
-      leafRows = 0;
+      leafRowBytes = 0;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.recordfile;
 
+import io.tidemark.store.engine.Halving;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.record.OwnerFilters;
@@ -56,10 +57,15 @@ final class KeyOrder implements AutoCloseable {
     ScanRange range = wanted.range();
     reads = new FileReads(files);
     span = range.isEmpty() ? List.of() : files.touching(wanted.after(), wanted.through());
-    to = span.size();
     waiting = new PriorityQueue<>((one, other) -> range.compare(one.key(), other.key()));
     owner = span.isEmpty() ? null : OwnerRange.startOf(range);
     others = owner == null ? range : range.between(owner.range().end(), range.end());
+    if (owner != null) {
+      long least = owner.leastSeqno();
+      long greatest = owner.greatestSeqno();
+      from = Halving.firstMatch(span, file -> file.through() >= least);
+      to = Halving.firstMatch(span, file -> file.after() >= greatest);
+    }
   }
 
   boolean next() {

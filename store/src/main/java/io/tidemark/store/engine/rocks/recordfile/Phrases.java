@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.recordfile;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.FormatException;
+import io.tidemark.store.data.Words;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -17,8 +18,8 @@ import java.util.Arrays;
  * of the format, and cannot be left to a library that may improve.
  *
  * <pre>
- * packed = (sized literal bytes, a match's length, its place among the phrases (2))*,
- *          sized literal bytes
+ * packed = (count (1), literal bytes, a match's length (1), its place among the phrases (2))*,
+ *          count (1), literal bytes
  * </pre>
  */
 final class Phrases {
@@ -29,14 +30,22 @@ final class Phrases {
   private static final int MOST_SAMPLE_BYTES = 4096;
   private static final int SLOT_BITS = 14;
 
-  /** Every place among the phrases is indexed, so this step finds repeats of 13 bytes or more. */
-  private static final int STEP = 6;
+  private static final int LONGEST_RUN = 240;
+  private static final int SHORT_RUN = 64;
+  private static final int MATCH_BYTES = 3;
 
   private final byte[] text = new byte[MOST_BYTES];
   private final char[] placeOfWord = new char[1 << SLOT_BITS];
-  private int size;
+
+  /** It starts with two words of zeros, so that every slot names a word with another before it. */
+  private int size = 2 * Long.BYTES;
+
   private int rows;
   private int nextSample;
+
+  Phrases() {
+    Arrays.fill(placeOfWord, (char) Long.BYTES);
+  }
 
   /** It only grows, so any thread may read what the rows that it knows of refer to. */
   byte[] text() {
@@ -62,45 +71,82 @@ final class Phrases {
     size += length;
   }
 
+  /**
+   * Looks at one word after another, and copies each in case it is literal. Every place among the
+   * phrases is indexed, so that finds any repeat of 15 bytes.
+   */
   void pack(byte[] row, int from, int to, ByteWriter out) {
+    // Where the count of the literal bytes goes, and where those start in the row.
+    int counter = out.skip(to - from + (to - from) / 32 + 2 * Long.BYTES);
     int literal = from;
-    for (int at = from; at <= to - Long.BYTES; ) {
+    byte[] packed = out.array();
+    int at = from;
+    while (at <= to - Long.BYTES) {
       long word = (long) WORD.get(row, at);
+      WORD.set(packed, counter + 1 + at - literal, word);
       int place = placeOfWord[slotOf(word)];
-      if (word != (long) WORD.get(text, place) || place + Long.BYTES > size) {
-        at += STEP;
+      int length = 0;
+      if (word == (long) WORD.get(text, place)) {
+        int back = at < Long.BYTES ? 0 : Math.min(at - literal, sharedBefore(row, at, place));
+        length = back + sharedFrom(row, at, Math.min(to - at, LONGEST_RUN), place);
+        at -= back;
+        place -= back;
+      } else if (at - literal < LONGEST_RUN) {
+        at += Long.BYTES;
         continue;
       }
-      while (at > literal && place > 0 && row[at - 1] == text[place - 1]) {
-        at--;
-        place--;
-      }
-      int most = Math.min(to - at, size - place);
-      int differs = Arrays.mismatch(row, at, at + most, text, place, place + most);
-      int length = differs < 0 ? most : differs;
-      out.putSized(row, literal, at - literal).putNumber(length);
-      out.putByte(place >>> Byte.SIZE).putByte(place);
+      packed[counter] = (byte) (at - literal);
+      counter += 1 + at - literal;
+      WORD.set(packed, counter, (long) (place << Byte.SIZE | length));
+      counter += MATCH_BYTES;
       at += length;
       literal = at;
     }
-    out.putSized(row, literal, to - literal);
+    WORD.set(packed, counter + 1 + at - literal, Words.head(row, at, Long.BYTES));
+    packed[counter] = (byte) (to - literal);
+    out.truncate(counter + 1 + to - literal);
   }
 
   /** Appends what all the rest of the input stands for. */
   static void unpack(ByteReader in, byte[] phrases, ByteWriter out) {
     while (true) {
-      int literal = in.getLength();
-      out.put(in.array(), in.skip(literal), literal);
+      int literal = in.getByte();
+      copy(in.array(), in.skip(literal), literal, out);
       if (in.remaining() == 0) {
         return;
       }
-      int length = in.getInt(phrases.length);
-      int place = in.getByte() << Byte.SIZE | in.getByte();
+      int match = (int) Words.head(in.array(), in.skip(MATCH_BYTES), MATCH_BYTES);
+      int length = match & 0xFF;
+      int place = match >>> Byte.SIZE;
       if (place + length > phrases.length) {
         throw new FormatException("a row refers to a phrase that its file lacks");
       }
-      out.put(phrases, place, length);
+      copy(phrases, place, length, out);
     }
+  }
+
+  /** Most runs are short, and a copy of a fixed length needs no branch. */
+  private static void copy(byte[] source, int from, int length, ByteWriter out) {
+    if (length <= SHORT_RUN && from <= source.length - SHORT_RUN) {
+      int at = out.skip(SHORT_RUN);
+      System.arraycopy(source, from, out.array(), at, SHORT_RUN);
+      out.truncate(at + length);
+    } else {
+      out.put(source, from, length);
+    }
+  }
+
+  /** Up to a word's worth. */
+  private int sharedBefore(byte[] row, int at, int place) {
+    long differences =
+        (long) WORD.get(row, at - Long.BYTES) ^ (long) WORD.get(text, place - Long.BYTES);
+    return Long.numberOfLeadingZeros(differences) / Byte.SIZE;
+  }
+
+  private int sharedFrom(byte[] row, int at, int limit, int place) {
+    int most = Math.min(limit, size - place);
+    int differs = Arrays.mismatch(row, at, at + most, text, place, place + most);
+    return differs < 0 ? most : differs;
   }
 
   private static int slotOf(long word) {

@@ -64,10 +64,10 @@ final class RecordRow {
     phrases.pack(array, start, end, out);
   }
 
-  /** Tells a file's phrases and index of this row, whose frame ends at an offset. */
-  void addTo(Phrases phrases, GrowingIndex index, int endOffset) {
+  /** Tells a file's phrases and table of this row, whose frame ends at an offset. */
+  void addTo(Phrases phrases, RowTable table, int endOffset) {
     phrases.learn(array, start, end);
-    index.add(array, start, ownerEnd, Place.stamp(seqno, number), endOffset);
+    table.add(array, start, ownerEnd, Place.stamp(seqno, number), endOffset);
   }
 
   long seqno() {

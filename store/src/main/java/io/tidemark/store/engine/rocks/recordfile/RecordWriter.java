@@ -121,7 +121,7 @@ public final class RecordWriter implements AutoCloseable {
       }
       if (rows.endsTransaction(entry)) {
         appendedSeqno = row.seqno();
-        isCutDue |= open.rowBytes() >= FILE_BYTES || open.index().weight() >= FILE_BYTES / 8;
+        isCutDue |= open.rowBytes() >= FILE_BYTES || open.indexWeight() >= FILE_BYTES / 8;
         if (isCutDue || open.isWriteDue()) {
           write();
         }

@@ -21,7 +21,7 @@ import java.util.List;
  * leaf    = (bytes shared with the last marked owner, sized rest of this one, sized entry*)*
  * entry   = step in sequence number, step in offset, 2 * length + (1 if a number follows), [number]
  * summary = sized phrases, count, (steps in sequence number and offset to a row)*,
- *           (a leaf's length, its rows, its sized first key)*
+ *           (a leaf's length, its rows' bytes, its sized first key)*
  * </pre>
  *
  * The leaves are in key order. An owner whose entries fill several has a group in each.
@@ -30,7 +30,7 @@ final class StoredIndex implements FileIndex {
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Leaf(byte[] firstKey, int offset, int length, int rowsBefore) {}
+  private record Leaf(byte[] firstKey, int offset, int length, int bytesBefore) {}
 
   private final RecordFileId id;
   private final int summaryBytes;
@@ -38,7 +38,6 @@ final class StoredIndex implements FileIndex {
   private final long[] sampledSeqnos;
   private final int[] sampledOffsets;
   private final List<Leaf> leaves = new ArrayList<>();
-  private final int rows;
 
   private StoredIndex(RecordFileId id, ByteReader summary) {
     this.id = id;
@@ -51,15 +50,14 @@ final class StoredIndex implements FileIndex {
       sampledSeqnos[i] = sampledSeqnos[i - 1] + summary.getNumber();
       sampledOffsets[i] = sampledOffsets[i - 1] + summary.getInt(id.rowBytes());
     }
-    int rowsBefore = 0;
+    int bytesBefore = 0;
     for (int offset = id.rowBytes(); summary.remaining() > 0; ) {
       int length = summary.getInt(Integer.MAX_VALUE);
-      int leafRows = summary.getInt(length);
-      leaves.add(new Leaf(summary.getBytes(summary.getLength()), offset, length, rowsBefore));
+      int rowBytes = summary.getInt(id.rowBytes());
+      leaves.add(new Leaf(summary.getBytes(summary.getLength()), offset, length, bytesBefore));
       offset += length;
-      rowsBefore += leafRows;
+      bytesBefore += rowBytes;
     }
-    rows = rowsBefore;
   }
 
   static StoredIndex read(RecordFileId id, FileBytes file, long fileBytes) throws IOException {
@@ -124,7 +122,7 @@ final class StoredIndex implements FileIndex {
   @Override
   public double shareBelow(byte[] edge) {
     int leaf = firstLeafFrom(edge);
-    return leaf == leaves.size() ? 1 : (double) leaves.get(leaf).rowsBefore / rows;
+    return leaf == leaves.size() ? 1 : (double) leaves.get(leaf).bytesBefore / id.rowBytes();
   }
 
   private int firstLeafFrom(byte[] edge) {
