@@ -7,7 +7,7 @@ import com.google.common.util.concurrent.Futures;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.CallFailedException;
 import io.tidemark.server.peer.Calls;
-import io.tidemark.store.engine.rocks.recordfile.FileBytes;
+import io.tidemark.store.engine.rocks.recordformat.FileBytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

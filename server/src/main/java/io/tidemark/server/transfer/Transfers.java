@@ -13,7 +13,7 @@ import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.engine.rocks.UnusableState;
-import io.tidemark.store.engine.rocks.recordfile.FileBytes;
+import io.tidemark.store.engine.rocks.recordformat.FileBytes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -20,7 +20,7 @@ import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.engine.rocks.read.Shortcut;
-import io.tidemark.store.engine.rocks.recordfile.FileBytes;
+import io.tidemark.store.engine.rocks.recordformat.FileBytes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;

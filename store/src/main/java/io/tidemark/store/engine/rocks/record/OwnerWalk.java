@@ -1,5 +1,7 @@
 package io.tidemark.store.engine.rocks.record;
 
+import io.tidemark.store.engine.rocks.owner.OwnerFilters;
+import io.tidemark.store.engine.rocks.owner.OwnerRange;
 import org.jspecify.annotations.Nullable;
 
 /** Gives the segments that can hold some of one owner's rows, in the order of a scan of them. */

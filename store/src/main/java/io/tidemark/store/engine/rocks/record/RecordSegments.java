@@ -11,6 +11,8 @@ import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
+import io.tidemark.store.engine.rocks.owner.OwnerFilters;
+import io.tidemark.store.engine.rocks.owner.OwnerRange;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -4,6 +4,7 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
+import io.tidemark.store.engine.rocks.owner.OwnerFilters;
 import java.util.Arrays;
 import java.util.LongSummaryStatistics;
 import org.jspecify.annotations.Nullable;

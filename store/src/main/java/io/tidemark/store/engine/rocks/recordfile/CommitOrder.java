@@ -2,6 +2,10 @@ package io.tidemark.store.engine.rocks.recordfile;
 
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.rocks.recordformat.FileBytes;
+import io.tidemark.store.engine.rocks.recordformat.FileIndex;
+import io.tidemark.store.engine.rocks.recordformat.Frames;
+import io.tidemark.store.engine.rocks.recordformat.RecordRow;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

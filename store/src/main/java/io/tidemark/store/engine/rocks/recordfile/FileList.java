@@ -7,6 +7,7 @@ import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordSource;
+import io.tidemark.store.engine.rocks.recordformat.Frames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

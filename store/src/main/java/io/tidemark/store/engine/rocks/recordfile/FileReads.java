@@ -2,10 +2,14 @@ package io.tidemark.store.engine.rocks.recordfile;
 
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.rocks.recordformat.FileBytes;
+import io.tidemark.store.engine.rocks.recordformat.FileIndex;
+import io.tidemark.store.engine.rocks.recordformat.Place;
+import io.tidemark.store.engine.rocks.recordformat.StoredIndex;
+import io.tidemark.store.engine.rocks.recordformat.WantedRows;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +26,7 @@ final class FileReads implements AutoCloseable {
   }
 
   private final RecordFiles files;
-  private final Map<RecordFile, PlainFile> open = new IdentityHashMap<>(4);
+  private final IdentityHashMap<RecordFile, PlainFile> open = new IdentityHashMap<>(4);
   private @Nullable RecordFile lastFile;
   private @Nullable FileIndex lastIndex;
 

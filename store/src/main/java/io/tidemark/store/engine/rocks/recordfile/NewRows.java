@@ -7,6 +7,8 @@ import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.engine.rocks.recordformat.Place;
+import io.tidemark.store.engine.rocks.recordformat.RecordRow;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 

@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks.recordfile;
 
 import com.google.common.util.concurrent.Futures;
 import com.google.common.util.concurrent.MoreExecutors;
+import io.tidemark.store.engine.rocks.recordformat.FileBytes;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;

@@ -8,8 +8,7 @@
  * of them can be fetched from a peer, or made again from the log.
  *
  * <p>Start at {@code RecordWriter} for writes, {@code RecordFiles} for reads, and {@code
- * RecordRebuild} for repairs. {@code Frames}, {@code RecordRow} and {@code StoredIndex} give the
- * format.
+ * RecordRebuild} for repairs. The package {@code recordformat} has their bytes.
  */
 @NullMarked
 package io.tidemark.store.engine.rocks.recordfile;

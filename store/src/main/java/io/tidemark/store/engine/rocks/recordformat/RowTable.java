@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * <p>Owners are numbered as they first appear. Their table leaves the processor's cache between two
  * drains, so it is searched for many rows at once, whose waits for memory then overlap.
  */
-final class RowTable {
+public final class RowTable {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
 
@@ -74,7 +74,7 @@ final class RowTable {
       new Published(0, stamps, offsets, owners, names.array(), 0);
 
   /** Adds the next row, by its marked owner and where its frame ends. */
-  void add(byte[] array, int from, int to, long stamp, int endOffset) {
+  public void add(byte[] array, int from, int to, long stamp, int endOffset) {
     if (count == stamps.length) {
       stamps = Arrays.copyOf(stamps, 2 * count);
       offsets = Arrays.copyOf(offsets, 2 * count + 1);
@@ -90,7 +90,7 @@ final class RowTable {
     }
   }
 
-  void publish() {
+  public void publish() {
     searchOwners();
     published = new Published(count, stamps, offsets, owners, names.array(), names.size());
   }
@@ -100,7 +100,7 @@ final class RowTable {
   }
 
   /** About how much memory an index of these rows needs. It does not depend on {@link #publish}. */
-  int weight() {
+  public int weight() {
     return ROW_WEIGHT * count + ownersWeight;
   }
 

@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.record;
+package io.tidemark.store.engine.rocks.owner;
 
 import com.google.common.primitives.Longs;
 import io.tidemark.api.procedure.RecordKey;
@@ -47,7 +47,7 @@ public record OwnerRange(byte[] marked, ScanRange range) {
   }
 
   /** The edge below the owner's rows of one transaction, and above its earlier ones. */
-  byte[] edgeAt(long seqno) {
+  public byte[] edgeAt(long seqno) {
     return ByteBuffer.allocate(marked.length - 1 + Stamp.BYTES).put(marked).putLong(seqno).array();
   }
 

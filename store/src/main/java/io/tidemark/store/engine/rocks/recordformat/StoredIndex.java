@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import com.google.common.primitives.Ints;
 import io.tidemark.store.data.ByteReader;
@@ -26,7 +26,7 @@ import java.util.List;
  *
  * The leaves are in key order. An owner whose entries fill several has a group in each.
  */
-final class StoredIndex implements FileIndex {
+public final class StoredIndex implements FileIndex {
   static final int TRAILER_BYTES = 2 * Integer.BYTES;
 
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -60,7 +60,8 @@ final class StoredIndex implements FileIndex {
     }
   }
 
-  static StoredIndex read(RecordFileId id, FileBytes file, long fileBytes) throws IOException {
+  public static StoredIndex read(RecordFileId id, FileBytes file, long fileBytes)
+      throws IOException {
     long end = fileBytes - TRAILER_BYTES;
     byte[] trailer = end < id.rowBytes() ? new byte[0] : file.read(end, TRAILER_BYTES);
     if (trailer.length < TRAILER_BYTES) {
@@ -76,7 +77,7 @@ final class StoredIndex implements FileIndex {
   }
 
   /** About how much memory it takes. */
-  int weight() {
+  public int weight() {
     return 2 * summaryBytes + 256;
   }
 

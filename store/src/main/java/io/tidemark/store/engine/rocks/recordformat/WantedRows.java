@@ -1,20 +1,20 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.engine.ScanRange;
 import java.util.Arrays;
 
 /** The rows of a range that were appended after one sequence number, up to and with another. */
-record WantedRows(ScanRange range, long after, long through) {
+public record WantedRows(ScanRange range, long after, long through) {
   /** Above every row's stamp. */
   private static final long BEYOND = Long.MAX_VALUE;
 
-  WantedRows {
+  public WantedRows {
     through = Math.min(through, Place.seqnoOf(BEYOND) - 1);
     after = Math.clamp(after, 0, through);
   }
 
-  WantedRows within(ScanRange part) {
+  public WantedRows within(ScanRange part) {
     return new WantedRows(part, after, through);
   }
 

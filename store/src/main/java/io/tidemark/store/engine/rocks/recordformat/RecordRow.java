@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.store.data.ByteReader;
@@ -19,7 +19,7 @@ import java.util.Arrays;
  * A row's <em>text</em> is its marked owner, and then its value. A <em>marked owner</em> is a
  * stored key up to and with the mark that begins its stamp, so it includes the table.
  */
-final class RecordRow {
+public final class RecordRow {
   private final ByteWriter unpacked = new ByteWriter(0);
   private long term;
   private long seqno;
@@ -30,25 +30,25 @@ final class RecordRow {
   private int end;
 
   /** The sequence number in a frame's body. */
-  static long seqnoIn(ByteReader body, long fileAfter) {
+  public static long seqnoIn(ByteReader body, long fileAfter) {
     body.skipNumbers(1);
     return fileAfter + body.getNumber();
   }
 
-  void setId(long term, long seqno, int number) {
+  public void setId(long term, long seqno, int number) {
     this.term = term;
     this.seqno = seqno;
     this.number = number;
   }
 
-  void setText(byte[] array, int start, int ownerEnd, int end) {
+  public void setText(byte[] array, int start, int ownerEnd, int end) {
     this.array = array;
     this.start = start;
     this.ownerEnd = ownerEnd;
     this.end = end;
   }
 
-  void decode(ByteReader body, long fileAfter, byte[] phrases) {
+  public void decode(ByteReader body, long fileAfter, byte[] phrases) {
     setId(body.getNumber(), fileAfter + body.getNumber(), body.getInt(Character.MAX_VALUE));
     unpacked.truncate(0);
     Phrases.unpack(body, phrases, unpacked);
@@ -59,31 +59,31 @@ final class RecordRow {
     setText(unpacked.array(), 0, mark + 1, unpacked.size());
   }
 
-  void encode(long fileAfter, Phrases phrases, ByteWriter out) {
+  public void encode(long fileAfter, Phrases phrases, ByteWriter out) {
     out.putNumber(term).putNumber(seqno - fileAfter).putNumber(number);
     phrases.pack(array, start, end, out);
   }
 
   /** Tells a file's phrases and table of this row, whose frame ends at an offset. */
-  void addTo(Phrases phrases, RowTable table, int endOffset) {
+  public void addTo(Phrases phrases, RowTable table, int endOffset) {
     phrases.learn(array, start, end);
     table.add(array, start, ownerEnd, Place.stamp(seqno, number), endOffset);
   }
 
-  long seqno() {
+  public long seqno() {
     return seqno;
   }
 
-  byte[] key() {
+  public byte[] key() {
     return Place.key(array, start, ownerEnd, Place.stamp(seqno, number));
   }
 
-  Versioned value() {
+  public Versioned value() {
     return new Versioned(term, seqno, Arrays.copyOfRange(array, ownerEnd, end));
   }
 
   /** The value in the form of {@code StoredValue}. */
-  byte[] storedValue() {
+  public byte[] storedValue() {
     ByteWriter version = new ByteWriter(2 * Long.BYTES + 4).putNumber(term).putNumber(seqno);
     byte[] stored = Arrays.copyOf(version.array(), version.size() + end - ownerEnd);
     System.arraycopy(array, ownerEnd, stored, version.size(), end - ownerEnd);

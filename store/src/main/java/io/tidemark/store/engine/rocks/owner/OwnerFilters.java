@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.record;
+package io.tidemark.store.engine.rocks.owner;
 
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
@@ -68,7 +68,7 @@ public final class OwnerFilters {
     this.firstCovered = firstCovered;
   }
 
-  static OwnerFilters open(RecordReader stored, long lastFlush) {
+  public static OwnerFilters open(RecordReader stored, long lastFlush) {
     byte[] coverage = stored.get(Column.META, MetaKey.OWNERS_COVERED.key());
     if (coverage != null) {
       ByteReader in = new ByteReader(coverage);
@@ -90,7 +90,7 @@ public final class OwnerFilters {
   }
 
   /** Gathers what a flush changes. Every flush must call it, also one with no appended row. */
-  void put(long flush, long segment, Owners owners, AtomicWrites writes) {
+  public void put(long flush, long segment, Owners owners, AtomicWrites writes) {
     put(Map.of(segment, owners), writes);
     ByteWriter coverage = new ByteWriter(20).putNumber(flush).putNumber(firstCovered);
     writes.put(Column.META, MetaKey.OWNERS_COVERED.key(), coverage);

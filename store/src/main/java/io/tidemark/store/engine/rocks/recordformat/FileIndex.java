@@ -1,10 +1,10 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import java.io.IOException;
 import java.util.List;
 
 /** Finds the rows of one file. Thread-safe. */
-sealed interface FileIndex permits GrowingIndex, StoredIndex {
+public sealed interface FileIndex permits GrowingIndex, StoredIndex {
   /** The text of the file's {@link Phrases}. */
   byte[] phrases();
 

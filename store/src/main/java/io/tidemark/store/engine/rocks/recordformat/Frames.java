@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import io.tidemark.api.Check;
 import io.tidemark.store.data.ByteReader;
@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  *
  * <p>A frame that fails, or is cut short, is a {@link FormatException}.
  */
-final class Frames {
+public final class Frames {
   static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final VarHandle INT =
@@ -39,7 +39,7 @@ final class Frames {
   private int length;
 
   /** Starts before the frame at one offset, and ends at another. */
-  Frames(FileBytes file, long fileAfter, int offset, int end) {
+  public Frames(FileBytes file, long fileAfter, int offset, int end) {
     this.file = file;
     this.fileAfter = fileAfter;
     this.offset = offset;
@@ -47,12 +47,12 @@ final class Frames {
   }
 
   /** Leaves room for a header, and returns where the frame starts. */
-  static int begin(ByteWriter out) {
+  public static int begin(ByteWriter out) {
     return out.skip(HEADER_BYTES);
   }
 
   /** Ends the frame that began at {@code start}, which will lie at an offset in a file. */
-  static void end(ByteWriter out, int start, long fileAfter, long offset) {
+  public static void end(ByteWriter out, int start, long fileAfter, long offset) {
     int length = out.size() - start;
     Check.that(length <= LONGEST_BYTES, "a frame can be read back", length, offset);
     INT.set(out.array(), start, length - HEADER_BYTES);
@@ -63,7 +63,7 @@ final class Frames {
   }
 
   /** The body of one frame, whose length with its header is known. */
-  static ByteReader read(FileBytes file, long fileAfter, long offset, int length)
+  public static ByteReader read(FileBytes file, long fileAfter, long offset, int length)
       throws IOException {
     if (length < HEADER_BYTES || length > LONGEST_BYTES || offset < 0) {
       throw unsound(offset);
@@ -73,7 +73,7 @@ final class Frames {
     return new ByteReader().reset(frame, HEADER_BYTES, length - HEADER_BYTES);
   }
 
-  boolean next() throws IOException {
+  public boolean next() throws IOException {
     offset += length;
     start += length;
     length = 0;
@@ -92,12 +92,12 @@ final class Frames {
   }
 
   /** Valid until the next call. */
-  ByteReader body() {
+  public ByteReader body() {
     return body.reset(buffer, start + HEADER_BYTES, length - HEADER_BYTES);
   }
 
   /** Appends the frame with its header. */
-  void copyTo(ByteWriter out) {
+  public void copyTo(ByteWriter out) {
     out.put(buffer, start, length);
   }
 

@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
@@ -22,7 +22,7 @@ import java.util.Arrays;
  *          count (1), literal bytes
  * </pre>
  */
-final class Phrases {
+public final class Phrases {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -43,16 +43,16 @@ final class Phrases {
   private int rows;
   private int nextSample;
 
-  Phrases() {
+  public Phrases() {
     Arrays.fill(placeOfWord, (char) Long.BYTES);
   }
 
   /** It only grows, so any thread may read what the rows that it knows of refer to. */
-  byte[] text() {
+  public byte[] text() {
     return text;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 

@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import com.google.common.primitives.Ints;
 import io.tidemark.store.data.ByteWriter;
@@ -6,7 +6,7 @@ import io.tidemark.store.engine.RecordFileId;
 import java.util.Arrays;
 
 /** Turns a file's {@link GrowingIndex} into the bytes of its {@link StoredIndex}. */
-final class IndexEncoder {
+public final class IndexEncoder {
   private static final int LEAF_BYTES = 4096;
   private static final int BYTES_BETWEEN_SAMPLES = 64 << 10;
   private static final int PREFETCHED = 64;
@@ -31,7 +31,7 @@ final class IndexEncoder {
   }
 
   /** All that follows the file's rows, but for its last checksum. */
-  static ByteWriter encode(RecordFileId id, GrowingIndex index, Phrases phrases) {
+  public static ByteWriter encode(RecordFileId id, GrowingIndex index, Phrases phrases) {
     var encoder = new IndexEncoder(id, Long.BYTES * index.rows().count());
     for (GrowingIndex.Owner owner : index.ownersInOrder()) {
       GrowingIndex.RowList rows = index.rowsOf(owner);

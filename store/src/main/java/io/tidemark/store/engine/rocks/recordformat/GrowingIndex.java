@@ -1,9 +1,9 @@
-package io.tidemark.store.engine.rocks.recordfile;
+package io.tidemark.store.engine.rocks.recordformat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.store.engine.Halving;
 import io.tidemark.store.engine.ScanRange;
-import io.tidemark.store.engine.rocks.record.OwnerRange;
+import io.tidemark.store.engine.rocks.owner.OwnerRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * The index of a file that is not finished, in memory. It groups the rows of a {@link RowTable} by
  * owner only when somebody asks, so the drain neither pays for that nor waits for its locks.
  */
-final class GrowingIndex implements FileIndex {
+public final class GrowingIndex implements FileIndex {
   /** A marked owner, and the indexes of its rows. */
-  static final class Owner {
-    final byte[] marked;
+  public static final class Owner {
+    public final byte[] marked;
     private int[] rows = new int[4];
     private int count;
 
@@ -75,7 +75,7 @@ final class GrowingIndex implements FileIndex {
   private Sorted sorted = new Sorted(List.of(), new int[1]);
 
   /** Takes a table that is still empty. */
-  GrowingIndex(RowTable table, byte[] phrases) {
+  public GrowingIndex(RowTable table, byte[] phrases) {
     this.table = table;
     this.phrases = phrases;
     grouped = table.published();
@@ -91,7 +91,7 @@ final class GrowingIndex implements FileIndex {
     return new RowList(owner.rows, owner.count, grouped.stamps(), grouped.offsets());
   }
 
-  List<Owner> ownersInOrder() {
+  public List<Owner> ownersInOrder() {
     return sorted().owners;
   }
 
