@@ -14,14 +14,19 @@ import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
 import io.netty.handler.ssl.SslContext;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxStatus;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Pem;
+import io.tidemark.server.placement.AddressBook;
+import io.tidemark.server.placement.NodeRegister;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ApplicationStatus;
+import io.tidemark.wire.v1.Call;
 import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.NodeStatus;
@@ -31,6 +36,8 @@ import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
 import io.tidemark.wire.v1.TransferLeaderRequest;
+import io.tidemark.wire.v1.WriteReply;
+import io.tidemark.wire.v1.WriteRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -231,6 +238,31 @@ public final class Nodes implements AutoCloseable {
         leader -> leader.changeMember(request));
   }
 
+  /**
+   * Tells all nodes where a machine is, or that it has left. Returns false if the cluster cannot
+   * carry addresses, since a node still runs release 0.2.0.
+   */
+  public boolean announce(AddressBook.Listing change) {
+    var call =
+        Call.newBuilder()
+            .setProcedure(NodeRegister.LIST_NODE)
+            .setArguments(Wire.bytes(Json.write(change)));
+    var request = WriteRequest.newBuilder().setCall(call).build();
+    try {
+      WriteReply reply;
+      do {
+        reply = commit("the node's address", _ -> true, leader -> leader.write(request));
+      } while (Wire.status(reply.getStatus()) != TxStatus.COMMITTED);
+      return true;
+    } catch (StatusRuntimeException e) {
+      Status.Code code = e.getStatus().getCode();
+      if (code == Status.Code.NOT_FOUND || code == Status.Code.INVALID_ARGUMENT) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
   @Override
   public void close() {
     channels.values().forEach(ManagedChannel::shutdownNow);
@@ -240,8 +272,8 @@ public final class Nodes implements AutoCloseable {
    * Repeats an order until a leader that is {@code fit} has committed it, or has refused it. Once
    * an attempt may have taken effect, any failure is {@link ErrorCode#UNKNOWN}.
    */
-  private AdminReply commit(
-      String what, Predicate<String> fit, Function<TidemarkBlockingStub, AdminReply> order) {
+  private <R> R commit(
+      String what, Predicate<String> fit, Function<TidemarkBlockingStub, R> order) {
     var inDoubt = new AtomicBoolean();
     try {
       return Await.value(

@@ -6,10 +6,13 @@ import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.server.config.NodeConfig.Member;
+import io.tidemark.server.placement.AddressBook;
 import io.tidemark.wire.v1.ChangeMemberRequest.Kind;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Replica;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -50,16 +53,17 @@ public final class MemberCommand {
               ClusterFolder.open(folder.path()).noteVotes(name, false);
             }
             files.write();
+            files.announce(AddressBook.Listing.of(member.withGeneration(generation)), nodes);
           });
     }
     System.out.printf(
         """
         %s is a member. Now:
-          1. copy each other node's node.toml from %s to its machine; it needs no restart
-          2. copy %s/ to %s, and run 'tidemark start node.toml' there
-          3. if it is to vote, run 'tidemark member promote %s' once it has caught up
+          1. copy %s/ to %s, and run 'tidemark start node.toml' there
+          2. if it is to vote, run 'tidemark member promote %s' once it has caught up
         """,
-        name, folder.path(), folder.path().resolve(name), member.url().getHost(), name);
+        name, folder.path().resolve(name), member.url().getHost(), name);
+    System.out.print(files.remainingStep());
   }
 
   @Command(name = "promote", description = "Make a node that has caught up a voter.")
@@ -81,27 +85,30 @@ public final class MemberCommand {
     try (var nodes = admin.connect(cluster)) {
       files.requireCurrent(nodes, name);
       NodeStatus before = leaderAmong(nodes, cluster.names());
+      Optional<Replica> counted =
+          before.getReplicasList().stream().filter(r -> r.getName().equals(name)).findAny();
+      int generation =
+          Math.max(files.generationOf(name), counted.map(Replica::getGeneration).orElse(0));
       // The log says who is a member, and this folder may disagree.
       String voters = nodes.changeMember(Kind.REMOVE, name).getMessage();
       Unfinished.after(
           name + " is out and no longer counts",
           () -> {
             files.revoke(name, nodes);
+            if (inFolder || counted.isPresent()) {
+              files.announce(AddressBook.Listing.removed(name, generation), nodes);
+            }
             if (inFolder) {
               files.write();
             }
           });
-      if (!inFolder && before.getReplicasList().stream().noneMatch(r -> r.getName().equals(name))) {
+      if (!inFolder && counted.isEmpty()) {
         System.out.printf("%s is not among the members, %s.%n", name, cluster.names());
         return;
       }
       System.out.printf(
-          """
-          %s is out, and its certificates from this folder are revoked: %s. Now:
-            1. stop it
-            2. copy each other node's node.toml from %s to its machine; it needs no restart
-          """,
-          name, voters, folder.path());
+          "%s is out, and its certificates from this folder are revoked: %s. Now stop it.%n%s",
+          name, voters, files.remainingStep());
       warnIfWeaker(before.getFailuresSurvivable(), nodes, staying);
     }
   }

@@ -3,6 +3,7 @@ package io.tidemark.cli.operate;
 import io.tidemark.admin.Inventory;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.server.config.NodeConfig.Member;
+import io.tidemark.server.placement.AddressBook;
 import io.tidemark.wire.v1.ChangeMemberRequest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,16 +51,16 @@ public final class ReplaceCommand implements Callable<Integer> {
             files.revoke(node, nodes);
             files.certify(successor, generation);
             files.write();
+            files.announce(AddressBook.Listing.of(successor.withGeneration(generation)), nodes);
           });
     }
     System.out.printf(
         """
         The old %s is shut out. It no longer counts, and its certificates from this folder are
-        revoked. Now:
-          1. copy each other node's node.toml from %s to its machine; it needs no restart
-          2. copy %s/ to %s, and run 'tidemark start node.toml' there
+        revoked. Now copy %s/ to %s, and run 'tidemark start node.toml' there.
         """,
-        node, folder, folder.resolve(node), successor.url().getHost());
+        node, folder.resolve(node), successor.url().getHost());
+    System.out.print(files.remainingStep());
     return 0;
   }
 }

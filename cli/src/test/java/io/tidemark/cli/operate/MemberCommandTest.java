@@ -16,6 +16,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxStatus;
 import io.tidemark.cli.Main;
 import io.tidemark.log.NodeId;
 import io.tidemark.server.identity.Credential;
@@ -26,6 +27,8 @@ import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
+import io.tidemark.wire.v1.WriteReply;
+import io.tidemark.wire.v1.WriteRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -188,6 +191,12 @@ class MemberCommandTest {
     @Override
     public void revoke(RevokeRequest request, StreamObserver<AdminReply> replies) {
       answer("revoke " + request.getSerial(), revokeFailures, replies);
+    }
+
+    @Override
+    public void write(WriteRequest request, StreamObserver<WriteReply> replies) {
+      replies.onNext(WriteReply.newBuilder().setStatus(Wire.status(TxStatus.COMMITTED)).build());
+      replies.onCompleted();
     }
 
     private void answer(

@@ -45,6 +45,11 @@ public record BuiltIn(List<Application> applications, long code, ReleaseLoader r
         release);
   }
 
+  /** The same, on a machine whose {@code lib} has nothing added. */
+  public BuiltIn withoutAddedJars() {
+    return new BuiltIn(applications, code, new ReleaseLoader(release, List.of()));
+  }
+
   /**
    * Guards a test's cluster, whose nodes have the test's class path, and so its applications built
    * in. If one has an index, the node refuses data that was written under another class path,

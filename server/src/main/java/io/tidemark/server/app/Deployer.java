@@ -25,6 +25,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has a node, while it leads, take the steps that {@link Upgrades} finds due, one at a time. If it
@@ -86,6 +88,17 @@ public final class Deployer {
 
   /** Call it from one thread, which may wait for the disk. */
   public void check(List<String> voters, long nowNanos) {
+    check(voters, _ -> null, nowNanos);
+  }
+
+  /**
+   * The same, on a node that has jars to store.
+   *
+   * @param storing gives the next step of that for the head, if there is one. These come before an
+   *     upgrade's steps
+   */
+  public void check(
+      List<String> voters, Function<Snapshot, @Nullable Operation> storing, long nowNanos) {
     ReplicaStatus replicaStatus = replica.replicaStatus();
     // Only a leader in office is sure to have applied every earlier step.
     if (inFlight
@@ -99,7 +112,8 @@ public final class Deployer {
     }
     Operation step;
     try (Snapshot head = store.snapshot()) {
-      step = upgrades.nextStep(head, census);
+      Operation stores = storing.apply(head);
+      step = stores != null ? stores : upgrades.nextStep(head, census);
     }
     if (step != null) {
       inFlight = true;

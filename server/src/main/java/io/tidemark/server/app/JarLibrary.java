@@ -1,7 +1,5 @@
 package io.tidemark.server.app;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.common.base.Throwables;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -9,6 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
@@ -23,6 +22,9 @@ import io.tidemark.store.app.Activation;
 import io.tidemark.store.app.ApplicationVersion;
 import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Library;
+import io.tidemark.store.app.StoredJars;
+import io.tidemark.store.app.StoredVersion;
+import io.tidemark.store.app.StoredVersion.StoredJar;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.ByteBuffer;
@@ -35,20 +37,23 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The jars that a node has been started with, copied into a folder of its own as {@code HASH.jar}.
- * Code is loaded only from there, so the listed files may be replaced while the node runs, and an
- * earlier version can become active again.
+ * The jars that a node has been started with or has found in the state, copied into a folder of its
+ * own as {@code HASH.jar}. Code is loaded only from there, so the listed files may be replaced
+ * while the node runs, and an earlier version can become active again.
  *
  * <p>A version is named by its jar's SHA-256. If the jar needs others, which are the listed
  * libraries and any application's jar whose classes it uses, the name is the hash of all their
@@ -95,10 +100,11 @@ public final class JarLibrary implements Library {
 
   private final Path folder;
   private final BuiltIn builtIn;
-  private final Map<String, Manifest> manifests = new TreeMap<>();
+  private final Map<String, Manifest> manifests = new ConcurrentSkipListMap<>();
   private final Map<String, String> listed = new TreeMap<>();
   private final Map<String, List<Application>> loaded = new ConcurrentHashMap<>();
-  private final HeldVersions holdings;
+  private final AtomicInteger additions = new AtomicInteger();
+  private volatile HeldVersions holdings;
 
   /** Copies and loads the listed jars, and takes stock of the earlier ones. */
   public JarLibrary(Path folder, List<Path> jars, BuiltIn builtIn) throws IOException {
@@ -109,13 +115,17 @@ public final class JarLibrary implements Library {
       readManifests();
     }
     addListed(copy(jars), copy(builtIn.release().addedJars()));
+    holdings = takeStock();
+  }
+
+  private HeldVersions takeStock() {
     Map<String, List<String>> held = new HashMap<>();
     manifests.forEach(
         (version, manifest) ->
             manifest
                 .applications()
                 .forEach(name -> held.computeIfAbsent(name, _ -> new ArrayList<>()).add(version)));
-    holdings = new HeldVersions(listed, held);
+    return new HeldVersions(listed, held);
   }
 
   /** Refuses a list that cannot be right, before the node has made anything on its disk. */
@@ -136,6 +146,66 @@ public final class JarLibrary implements Library {
   @Override
   public HeldVersions holdings() {
     return holdings;
+  }
+
+  @Override
+  public int additions() {
+    return additions.get();
+  }
+
+  /** Whether the version is held, and has not failed to load. */
+  boolean canRun(String version) {
+    return manifests.containsKey(version) && !List.of().equals(loaded.get(version));
+  }
+
+  /**
+   * Reads a version that is held, to be stored in the state.
+   *
+   * @param deployed see {@link StoredVersion#deployed}
+   */
+  public PackedVersion pack(String version, boolean deployed) throws IOException {
+    Manifest manifest = Objects.requireNonNull(manifests.get(version));
+    long size = manifest.jars().stream().mapToLong(hash -> jar(hash).toFile().length()).sum();
+    Limits.require("the size of a version's jars", size, StoredJars.VERSION_BYTES);
+    List<StoredJar> jars = new ArrayList<>();
+    List<Bytes> pieces = new ArrayList<>();
+    for (String hash : manifest.jars()) {
+      Bytes bytes = Bytes.wrap(Files.readAllBytes(jar(hash)));
+      jars.add(StoredJar.of(bytes));
+      if (!jars.getLast().hash().equals(hash)) {
+        throw new IOException(jar(hash) + " is damaged");
+      }
+      pieces.addAll(StoredVersion.split(bytes));
+    }
+    boolean inLib = Boolean.TRUE.equals(manifest.inLib());
+    return new PackedVersion(
+        new StoredVersion(jars, manifest.providers(), manifest.applications(), inLib, deployed),
+        pieces);
+  }
+
+  /** Takes up a version from the state, with its checked jars, unless it cannot be loaded. */
+  synchronized void add(StoredVersion version, List<Bytes> jars) throws IOException {
+    List<String> hashes = version.jars().stream().map(StoredJar::hash).toList();
+    for (int i = 0; i < jars.size(); i++) {
+      store(jar(hashes.get(i)), jars.get(i).array());
+    }
+    List<Application> applications = loadListed(hashes, version.providers());
+    var _ = Catalog.of(withBuiltIn(applications)); // Refuses names that clash.
+    List<String> names = applications.stream().map(Application::name).toList();
+    var manifest = new Manifest(hashes, version.providers(), names, version.inLib());
+    store(folder.resolve(version.name() + ".json"), Json.write(manifest).array());
+    loaded.put(version.name(), applications);
+    manifests.put(version.name(), manifest);
+    holdings = takeStock();
+    additions.incrementAndGet();
+    LOG.info("Loaded {}, version {}, from the state", names, version.name());
+  }
+
+  private List<Application> withBuiltIn(List<Application> own) {
+    List<Application> all = new ArrayList<>(builtIn.applications());
+    all.add(new Activation());
+    all.addAll(own);
+    return all;
   }
 
   @Override
@@ -194,17 +264,13 @@ public final class JarLibrary implements Library {
     Map<String, Jar> jars = new LinkedHashMap<>(configured);
     jars.putAll(inLib);
     Set<String> neededByAll = Maps.filterValues(configured, Jar::isLibrary).keySet();
-    List<Application> all = new ArrayList<>(builtIn.applications());
-    all.add(new Activation());
+    List<Application> all = new ArrayList<>();
     for (Map.Entry<String, Jar> each : jars.entrySet()) {
       if (each.getValue().isLibrary()) {
         continue;
       }
       List<String> needed = neededBy(each.getKey(), jars, neededByAll);
-      String version =
-          needed.size() == 1
-              ? each.getKey()
-              : Hashing.sha256().hashString(String.join(" ", needed), UTF_8).toString();
+      String version = StoredVersion.nameOf(needed);
       List<Application> applications = loadListed(needed, each.getValue().providers());
       List<String> names = applications.stream().map(Application::name).toList();
       var manifest =
@@ -217,7 +283,7 @@ public final class JarLibrary implements Library {
       all.addAll(applications);
       LOG.info("Loaded {}, version {}", names, version);
     }
-    var _ = Catalog.of(all); // Refuses names that clash.
+    var _ = Catalog.of(withBuiltIn(all)); // Refuses names that clash.
   }
 
   /** The jar, and then those that it needs, in the order listed. */

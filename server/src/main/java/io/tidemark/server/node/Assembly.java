@@ -21,6 +21,7 @@ import io.tidemark.replica.time.AdvanceTime;
 import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.app.CallQuarantine;
 import io.tidemark.server.app.HotKeysQuery;
+import io.tidemark.server.app.JarExchange;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.config.NodeConfig;
@@ -39,6 +40,8 @@ import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.ProtocolVersions;
+import io.tidemark.server.placement.KnownAddresses;
+import io.tidemark.server.placement.NodeRegister;
 import io.tidemark.server.provenance.Attestor;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.Store;
@@ -86,6 +89,7 @@ final class Assembly implements AutoCloseable {
   private final KeptPins keptPins;
   private final KeptCallers keptCallers;
   private final SharedPins sharedPins;
+  private final Placing placing;
   private final Revocations revocations;
   private final LeadersHash leadersHash = new LeadersHash();
   private volatile NodeConfig config;
@@ -99,6 +103,7 @@ final class Assembly implements AutoCloseable {
       NodeConfig config,
       NodeTls tls,
       JarLibrary applications,
+      KnownAddresses addresses,
       MajorityClock clock,
       Storage storage,
       Runnable reopen,
@@ -120,6 +125,7 @@ final class Assembly implements AutoCloseable {
       List<Application> builtIn = new ArrayList<>(applications.builtIn().applications());
       builtIn.add(new HotKeysQuery(monitor.hotKeys()));
       builtIn.add(new AdvanceTime(clock.ledger()));
+      builtIn.add(new NodeRegister(config.incarnation()));
       var catalog = new DeployedCatalogs(store, builtIn, applications);
       revocations = new Revocations(store, catalog.builtIn());
       keptRevocations = new KeptRevocations(dataFolder, revocations);
@@ -132,6 +138,8 @@ final class Assembly implements AutoCloseable {
       members =
           storage.log().log().members().latest().orElse(Membership.founders(config.memberNames()));
       sharedPins = new SharedPins(peers, history);
+      placing = new Placing(store, addresses, peers);
+      own(new DutyLoop("placing", placing::check, onFailure)).start();
       own(new Timekeeper(config.name(), () -> members, clock, peers, onFailure));
       var running = new RunningClock(System::nanoTime);
       own(new DutyLoop("running-clock", running::tick, onFailure)).start();
@@ -184,6 +192,8 @@ final class Assembly implements AutoCloseable {
                   config.name(),
                   () -> this.config.memberNames(),
                   catalog,
+                  new JarExchange(applications, BootClock::nowNanos),
+                  () -> isClusterUpgraded,
                   quarantine,
                   store,
                   replica,
@@ -228,10 +238,14 @@ final class Assembly implements AutoCloseable {
     }
   }
 
-  /** Takes up members' new addresses. */
-  void reconfigure(NodeConfig changed) {
+  /** Takes up members' new addresses, and says whether there were any. */
+  boolean reconfigure(NodeConfig changed) {
+    if (changed.members().equals(config.members())) {
+      return false;
+    }
     config = changed;
     peers.reconfigure(changed);
+    return true;
   }
 
   /** Prepares for a repair or gets on with one, and says when and how to open the storage again. */
@@ -240,6 +254,7 @@ final class Assembly implements AutoCloseable {
     keptPins.save();
     keptCallers.save(replica.replicaStatus().hasLease(BootClock.nowNanos()));
     sharedPins.tell(config.peers());
+    placing.tell(config.peers());
     return repair.step(replica, !config.peers().isEmpty());
   }
 

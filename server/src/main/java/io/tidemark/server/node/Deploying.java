@@ -7,6 +7,7 @@ import io.tidemark.replica.status.Report;
 import io.tidemark.server.app.ApplicationStatuses;
 import io.tidemark.server.app.CallQuarantine;
 import io.tidemark.server.app.Deployer;
+import io.tidemark.server.app.JarExchange;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
@@ -16,11 +17,14 @@ import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.txn.Operation;
 import io.tidemark.wire.v1.ApplicationStatus;
 import io.tidemark.wire.v1.Peer;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +38,8 @@ final class Deploying implements AutoCloseable {
   private final String self;
   private final Supplier<List<String>> members;
   private final DeployedCatalogs catalogs;
+  private final JarExchange jars;
+  private final BooleanSupplier isClusterUpgraded;
   private final CallQuarantine quarantine;
   private final Store store;
   private final DutyLoop loop;
@@ -48,6 +54,8 @@ final class Deploying implements AutoCloseable {
       String self,
       Supplier<List<String>> members,
       DeployedCatalogs catalogs,
+      JarExchange jars,
+      BooleanSupplier isClusterUpgraded,
       CallQuarantine quarantine,
       Store store,
       ReplicaService replica,
@@ -58,6 +66,8 @@ final class Deploying implements AutoCloseable {
     this.voters = members.get();
     this.replica = replica;
     this.catalogs = catalogs;
+    this.jars = jars;
+    this.isClusterUpgraded = isClusterUpgraded;
     this.quarantine = quarantine;
     this.store = store;
     loop = new DutyLoop("deployer", this::check, onFailure);
@@ -116,7 +126,8 @@ final class Deploying implements AutoCloseable {
       var _ = replica.report().thenAccept(this::noteVoters);
     }
     try (Snapshot committed = store.committedSnapshot()) {
-      deployer.check(voters, nowNanos);
+      jars.fetch(committed);
+      deployer.check(voters, this::nextJarStep, nowNanos);
       ApplicationStatuses now = ApplicationStatuses.read(catalogs, committed);
       now.deployments().forEach((name, after) -> log(name, known.of(name), after));
       known = now;
@@ -124,6 +135,12 @@ final class Deploying implements AutoCloseable {
       LOG.debug("The applications will be checked again: {}", e.getMessage());
     }
     return Deployer.INTERVAL.toNanos();
+  }
+
+  private @Nullable Operation nextJarStep(Snapshot head) {
+    return isClusterUpgraded.getAsBoolean()
+        ? jars.nextStep(head, catalogs.deployments(head).values())
+        : null;
   }
 
   private static void log(String name, Deployment before, Deployment after) {

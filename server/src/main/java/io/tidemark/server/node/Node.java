@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.log.Compression;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.Witness;
+import io.tidemark.log.disk.FileDisk;
 import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.app.BuiltIn;
 import io.tidemark.server.app.JarLibrary;
@@ -12,6 +13,7 @@ import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.NodeFounding;
 import io.tidemark.server.identity.NodeTls;
+import io.tidemark.server.placement.KnownAddresses;
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -40,12 +42,14 @@ public final class Node implements AutoCloseable {
   private final Path configFile;
   private final NodeTls tls;
   private final JarLibrary applications;
+  private final KnownAddresses addresses;
   private final DataFolder folder;
   private final Witness witness;
   private final DutyLoop supervisor = new DutyLoop("supervisor", this::supervise, Node::halt);
   private final AtomicReference<@Nullable Opening> due = new AtomicReference<>();
   private final CountDownLatch stopped = new CountDownLatch(1);
 
+  /** As the file has it, without the {@link #addresses}. */
   private NodeConfig config;
 
   /** Null while the disk has no room to open the storage again. */
@@ -65,6 +69,7 @@ public final class Node implements AutoCloseable {
       applications =
           new JarLibrary(
               folder.path().resolve("applications"), config.applications(), BuiltIn.load());
+      addresses = new KnownAddresses(new FileDisk(folder.path()), supervisor::wake);
       witness = Witness.open(config.witness(), config.lineage(), config.name());
       assembly = assemble(Opening.AS_IT_IS);
     } catch (IOException | RuntimeException e) {
@@ -145,16 +150,22 @@ public final class Node implements AutoCloseable {
           public Assembly startOn(Storage storage) throws IOException {
             clock.recall(LoggedTime.read(storage.log()));
             return new Assembly(
-                config,
+                withKnownAddresses(),
                 tls,
                 applications,
+                addresses,
                 clock,
                 storage,
                 Node.this::reopenSoon,
                 Node.this::failed);
           }
         };
-    return new StartupRecovery(folder, witness, !config.peers().isEmpty(), parts).assemble(opening);
+    return new StartupRecovery(folder, witness, !withKnownAddresses().peers().isEmpty(), parts)
+        .assemble(opening);
+  }
+
+  private NodeConfig withKnownAddresses() {
+    return addresses.newest().book().applyTo(config);
   }
 
   private void reopenSoon() {
@@ -189,6 +200,10 @@ public final class Node implements AutoCloseable {
       reopen(opening);
     }
     reload();
+    if (assembly != null && assembly.reconfigure(withKnownAddresses())) {
+      LOG.info("Took up the new list of members and addresses");
+    }
+    addresses.save();
     return RELOAD_NANOS;
   }
 
@@ -222,12 +237,7 @@ public final class Node implements AutoCloseable {
       if (tls.reload()) {
         LOG.info("Took up a new certificate");
       }
-      NodeConfig read = config.withAddressesOf(ConfigFile.read(configFile));
-      if (assembly != null && !read.members().equals(config.members())) {
-        config = read;
-        assembly.reconfigure(config);
-        LOG.info("Took up the new list of members and addresses");
-      }
+      config = config.withAddressesOf(ConfigFile.read(configFile));
       lastComplaint = "";
     } catch (IOException | RuntimeException e) {
       if (!lastComplaint.equals(e.toString())) {

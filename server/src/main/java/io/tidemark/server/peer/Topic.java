@@ -24,7 +24,9 @@ public enum Topic {
   /** The oldest version that is pinned at a node, or 0.0, from every node to every other. */
   PINS(Lane.CONTROL),
   /** Whether a node finds another's token in its own archive. */
-  ARCHIVE(Lane.CALLS);
+  ARCHIVE(Lane.CALLS),
+  /** The newest address book that a node knows, as JSON, from every node to every other. */
+  ADDRESSES(Lane.CONTROL);
 
   private final Lane lane;
 

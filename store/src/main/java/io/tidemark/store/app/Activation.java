@@ -1,6 +1,8 @@
 package io.tidemark.store.app;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Names;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
@@ -9,11 +11,21 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.txn.StoredTransaction;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** How an admin asks for a version, or drops a table. The log so records who did, and when. */
+/** How an admin uploads or asks for a version, or drops a table. The log records who did. */
 public final class Activation implements Application {
   public static final String PROCEDURE = "sys.activate";
+
+  /** Takes a {@link JarPiece}. */
+  public static final String PUT_PIECE = "sys.put_jar_piece";
+
+  /** Takes a {@link StoredVersion} whose pieces have all been put. */
+  public static final String PUT_VERSION = "sys.put_version";
+
+  /** Takes {@link OfApplication}, and leaves that with no active version. */
+  public static final String REMOVE = "sys.remove_application";
 
   public static final String DROP = "sys.drop";
 
@@ -32,6 +44,12 @@ public final class Activation implements Application {
   /** Whether a table's rows are still being deleted, and if so how many are gone. */
   public record Dropping(boolean underWay, long deleted) {}
 
+  /** One of the pieces that {@link StoredVersion#split} makes. */
+  public record JarPiece(@Nullable Bytes piece) {}
+
+  /** The arguments of {@link #REMOVE}. */
+  public record OfApplication(@Nullable String application) {}
+
   /** The arguments: a version's whole hash. */
   public record Wanted(@Nullable String version) {}
 
@@ -49,6 +67,9 @@ public final class Activation implements Application {
   public List<Procedure<?>> procedures() {
     return List.of(
         new Procedure<>(PROCEDURE, Wanted.class, Activation::activate),
+        new Procedure<>(PUT_PIECE, JarPiece.class, Activation::putPiece),
+        new Procedure<>(PUT_VERSION, StoredVersion.class, Activation::putVersion),
+        new Procedure<>(REMOVE, OfApplication.class, Activation::remove),
         new Procedure<>(DROP, OfTable.class, Activation::drop),
         Procedure.query(DROPPING, OfTable.class, Activation::dropping));
   }
@@ -63,6 +84,41 @@ public final class Activation implements Application {
     requireAdmin(tx, "follow a table's drop");
     TableDrop drop = TableDrop.of(of.table(), tx);
     return new Dropping(drop != null, drop == null ? 0 : drop.deleted());
+  }
+
+  private static @Nullable Object putPiece(Transaction tx, JarPiece given) {
+    requireAdminAfterUpgrade(tx, "supply a jar");
+    if (given.piece() == null) {
+      throw TidemarkException.badRequest("piece is missing");
+    }
+    StoredJars.putPiece((StoredTransaction) tx, given.piece());
+    return null;
+  }
+
+  private static @Nullable Object putVersion(Transaction tx, StoredVersion version) {
+    requireAdminAfterUpgrade(tx, "supply a jar");
+    StoredJars.putVersion((StoredTransaction) tx, version);
+    return null;
+  }
+
+  private static @Nullable Object remove(Transaction tx, OfApplication of) {
+    requireAdminAfterUpgrade(tx, "remove an application");
+    String name = Names.require("application", Objects.requireNonNullElse(of.application(), ""));
+    if (tx.get(Deployment.TABLE, Bytes.utf8(name)) == null) {
+      throw new TidemarkException(
+          ErrorCode.NOT_FOUND, "no application " + name + " has been deployed or listed");
+    }
+    tx.put(Deployment.TABLE, Deployment.WANTED, Bytes.utf8(Deployment.REMOVAL + name));
+    return null;
+  }
+
+  /** For an action whose rows a node of release 0.2.0 would ignore. */
+  public static void requireAdminAfterUpgrade(Transaction tx, String action) {
+    requireAdmin(tx, action);
+    if (!tx.isClusterUpgraded()) {
+      throw TidemarkException.badRequest(
+          "to " + action + ", finish the cluster's upgrade to release 0.3.0 first");
+    }
   }
 
   private static void requireAdmin(Transaction tx, String action) {

@@ -30,9 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class DeployedCatalogs implements Catalogs {
   private static final StoredKey EPOCH = new StoredTable(Deployment.TABLE).key(Deployment.EPOCH);
 
-  /** What follows from the change that the transaction {@code epoch} made. */
+  /**
+   * What follows from the change that the transaction {@code epoch} made, after so many additions
+   * to the library.
+   */
   private record State(
       TxId epoch,
+      int additions,
       Catalog catalog,
       SortedMap<String, Deployment> deployments,
       Map<String, Declaration> declarations) {}
@@ -41,13 +45,15 @@ public final class DeployedCatalogs implements Catalogs {
   private record Head(SettingsCache settings, State state) {}
 
   /** The catalog of every snapshot that has these settings. */
-  private record Found(SettingsCache settings, Catalog catalog) {}
+  private record Found(SettingsCache settings, Catalog catalog, int additions) {}
+
+  private record StateKey(TxId epoch, int additions) {}
 
   private final Store store;
   private final Library library;
   private final List<Application> builtIn;
   private final Catalog builtInCatalog;
-  private final Cache<TxId, State> recent =
+  private final Cache<StateKey, State> recent =
       Caffeine.newBuilder().maximumSize(8).executor(Runnable::run).build();
   private volatile @Nullable State lastUsed;
   private volatile @Nullable Head head;
@@ -64,18 +70,22 @@ public final class DeployedCatalogs implements Catalogs {
 
   @Override
   public Catalog at(Snapshot snapshot) {
-    Catalog catalog = stateAt(snapshot).catalog();
+    State state = stateAt(snapshot);
     SettingsCache settings = snapshot.settings();
     if (settings != null && knownAt(snapshot) == null) {
-      lastFound = new Found(settings, catalog);
+      lastFound = new Found(settings, state.catalog(), state.additions());
     }
-    return catalog;
+    return state.catalog();
   }
 
   @Override
   public @Nullable Catalog knownAt(Snapshot snapshot) {
     Found found = lastFound;
-    return found != null && found.settings().equals(snapshot.settings()) ? found.catalog() : null;
+    return found != null
+            && found.settings().equals(snapshot.settings())
+            && found.additions() == library.additions()
+        ? found.catalog()
+        : null;
   }
 
   @Override
@@ -88,6 +98,7 @@ public final class DeployedCatalogs implements Catalogs {
     Head known = head;
     return known != null
             && known.settings().equals(store.window().view().settings())
+            && known.state().additions() == library.additions()
             && known.state().epoch().seqno() <= seqno
         ? known.state().catalog()
         : null;
@@ -170,7 +181,9 @@ public final class DeployedCatalogs implements Catalogs {
   private State stateAtHead() {
     Head known = head;
     SettingsCache settings = store.window().view().settings();
-    if (known == null || !known.settings().equals(settings)) {
+    if (known == null
+        || !known.settings().equals(settings)
+        || known.state().additions() != library.additions()) {
       // The snapshot is no older than those settings. If it is newer, the next call looks again.
       try (Snapshot snapshot = store.snapshot()) {
         known = new Head(settings, stateAt(snapshot));
@@ -184,14 +197,15 @@ public final class DeployedCatalogs implements Catalogs {
     Versioned row = snapshot.readSetting(EPOCH);
     TxId epoch = row == null ? TxId.ZERO : row.version();
     State state = lastUsed;
-    if (state == null || !state.epoch().equals(epoch)) {
-      state = recent.get(epoch, _ -> read(epoch, snapshot));
+    int additions = library.additions();
+    if (state == null || !state.epoch().equals(epoch) || state.additions() != additions) {
+      state = recent.get(new StateKey(epoch, additions), key -> read(key, snapshot));
       lastUsed = state;
     }
     return state;
   }
 
-  private State read(TxId epoch, Snapshot snapshot) {
+  private State read(StateKey key, Snapshot snapshot) {
     SortedMap<String, Deployment> deployments = Deployment.all(snapshot);
     Map<String, Declaration> declarations = new HashMap<>();
     for (Row row : snapshot.scan(Declaration.TABLE, KeyRange.ALL, Integer.MAX_VALUE)) {
@@ -212,7 +226,7 @@ public final class DeployedCatalogs implements Catalogs {
                     deployments.getOrDefault(name, Deployment.NEW),
                     declarations));
     declarations.forEach((table, declaration) -> catalog.retire(table, declaration.layout()));
-    return new State(epoch, catalog.build(), deployments, declarations);
+    return new State(key.epoch(), key.additions(), catalog.build(), deployments, declarations);
   }
 
   private void addActive(

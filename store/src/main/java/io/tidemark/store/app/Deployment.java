@@ -10,6 +10,7 @@ import io.tidemark.api.procedure.Transaction;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,9 @@ public record Deployment(
   /** The version that an operator has asked for, until the leader takes it up. */
   static final Bytes WANTED = Bytes.utf8("/wanted");
 
+  /** In that row and before an application's name, this asks for no version of it. */
+  static final String REMOVAL = "remove ";
+
   public static final Deployment NEW = new Deployment(NONE, List.of(), List.of(), NONE, null, null);
 
   /**
@@ -74,6 +78,13 @@ public record Deployment(
       }
     }
     return all;
+  }
+
+  /** The active version and that of the upgrade under way, as far as there are any. */
+  public List<String> versionsInUse() {
+    return Stream.of(active, next == null ? NONE : next.version())
+        .filter(version -> !version.equals(NONE))
+        .toList();
   }
 
   /** The number that the next change will have. */

@@ -2,9 +2,14 @@ package io.tidemark.store.app;
 
 import org.jspecify.annotations.Nullable;
 
-/** The versions of applications that this node can run. They never change. Thread-safe. */
+/** The versions of applications that this node can run. None ever changes or goes. Thread-safe. */
 public interface Library {
   HeldVersions holdings();
+
+  /** Rises after each version that is added while the node runs. */
+  default int additions() {
+    return 0;
+  }
 
   /** The code, or null if this node does not hold that version. */
   @Nullable ApplicationVersion find(String application, String version);

@@ -70,10 +70,21 @@ public final class Upgrades {
           census.isComplete()
               || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed));
       if (listed != null && counts && !listed.equals(now.agreed())) {
+        if (listed.equals(Deployment.NONE) && runsDeployedVersion(now, state)) {
+          // Taking an outdated jar out of the configurations must not stop its successor.
+          return tx -> now.withAgreed(listed).store(name, tx);
+        }
         return tx -> upgrade(name, now.withAgreed(listed), tx).aimAt(listed);
       }
     }
     Bytes wanted = state.get(Deployment.TABLE, Deployment.WANTED);
+    if (wanted != null && wanted.asUtf8().startsWith(Deployment.REMOVAL)) {
+      String name = wanted.asUtf8().substring(Deployment.REMOVAL.length());
+      return tx -> {
+        tx.delete(Deployment.TABLE, Deployment.WANTED);
+        upgrade(name, all.getOrDefault(name, Deployment.NEW), tx).aimAt(Deployment.NONE);
+      };
+    }
     if (wanted != null && census.isSettled()) {
       String version = wanted.asUtf8();
       List<String> holders = names.stream().filter(name -> census.anyHolds(name, version)).toList();
@@ -102,6 +113,12 @@ public final class Upgrades {
       return TableDrop::deletePage;
     }
     return UnusedBuilds.any(state) ? UnusedBuilds::deletePage : null;
+  }
+
+  private static boolean runsDeployedVersion(Deployment deployment, Reader state) {
+    return deployment.versionsInUse().stream()
+        .map(version -> StoredJars.find(state, version))
+        .anyMatch(stored -> stored != null && stored.deployed());
   }
 
   private boolean wasBuiltIn(String application, @Nullable String version) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +29,6 @@ public final class SettingsCache {
   /** Larger values are read from the store each time, which bounds the cache's memory. */
   private static final int CACHED_VALUE_BYTES = 1024;
 
-  /** Once so many keys of a table have been found absent, one scan tells whether all are. */
-  private static final int ABSENT_BEFORE_SCAN = 32;
-
   /** Reads the store at a version no older than {@link #since}. */
   public interface Source {
     @Nullable Versioned read(StoredKey key);
@@ -41,8 +39,8 @@ public final class SettingsCache {
   private final long since;
   private final Map<StoredKey, Optional<Versioned>> cache = new ConcurrentHashMap<>();
 
-  /** Bounded by the tables that applications declare. */
-  private final Map<Space, Long> absentKeys = new ConcurrentHashMap<>();
+  /** The tables that lacked a key, and so were scanned once to see whether they lack all. */
+  private final Set<Space> scanned = ConcurrentHashMap.newKeySet();
 
   private final List<Space> emptyTables = new CopyOnWriteArrayList<>();
 
@@ -90,7 +88,7 @@ public final class SettingsCache {
   }
 
   private void noteAbsent(Space table, Source stored) {
-    if (absentKeys.merge(table, 1L, Long::sum) == ABSENT_BEFORE_SCAN && stored.isEmpty(table)) {
+    if (scanned.add(table) && stored.isEmpty(table)) {
       emptyTables.add(table);
     }
   }

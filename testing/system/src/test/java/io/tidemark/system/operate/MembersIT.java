@@ -12,6 +12,7 @@ import io.tidemark.client.View;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.StatusRequest;
@@ -68,14 +69,14 @@ class MembersIT {
     var shell = new Shell(folder);
     int port = Ports.find(6);
     shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
-    shell.ok("cp -a c elsewhere");
     nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/a-1/node.toml"));
     shell.eventually("tidemark put --dir c notes k first", "Committed");
-    shell.ok("tidemark member add --dir elsewhere b-1 b=127.0.0.1:" + (port + 3));
 
-    shell.eventually("tidemark status --dir c", "b-1");
     Inventory inventory = Inventory.read(folder.resolve("c"));
     try (var direct = new Nodes(() -> inventory)) {
+      // As a 'member add' that was interrupted before it gave the cluster the address.
+      direct.changeMember(ChangeMemberRequest.Kind.ADD, "b-1");
+      shell.eventually("tidemark status --dir c", "b-1");
       NodeStatus status = Await.value("a status", PATIENCE, () -> asSent(direct));
       assertThat(status.getReplicasList())
           .as("those that the compare of 0.1.0 waits for")

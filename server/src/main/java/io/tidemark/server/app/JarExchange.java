@@ -1,0 +1,108 @@
+package io.tidemark.server.app;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Reader;
+import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.store.app.Deployment;
+import io.tidemark.store.app.StoredJars;
+import io.tidemark.store.app.StoredVersion;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.StoredTransaction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Copies versions between a node's {@link JarLibrary} and the {@link StoredJars}. One thread. */
+public final class JarExchange {
+  private static final Logger LOG = LoggerFactory.getLogger(JarExchange.class);
+  private static final long RETRY_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private final JarLibrary library;
+  private final LongSupplier nanoClock;
+  private final Queue<Operation> steps = new ArrayDeque<>();
+
+  /** When the copy of each of these versions was last begun, if that was lately. */
+  private final Map<String, Long> triedNanos = new HashMap<>();
+
+  private List<Row> stored = List.of();
+  private long changesRead;
+
+  public JarExchange(JarLibrary library, LongSupplier nanoClock) {
+    this.library = library;
+    this.nanoClock = nanoClock;
+  }
+
+  /** Adds to the library each committed version that it lacks, or whose files are damaged. */
+  public void fetch(Reader committed) {
+    long changes = StoredJars.changeCount(committed);
+    if (changes != changesRead) {
+      stored = StoredJars.versions(committed);
+      changesRead = changes;
+    }
+    for (Row row : stored) {
+      String name = row.key().asUtf8();
+      if (!library.canRun(name) && mayTry(name)) {
+        try {
+          StoredVersion version = StoredJars.decode(row.value());
+          List<Bytes> jars =
+              version.jars().stream().map(jar -> StoredJars.read(committed, jar)).toList();
+          library.add(version, jars);
+        } catch (IOException | UncheckedIOException | DiskFullException | TidemarkException e) {
+          LOG.warn("Cannot take up version {}: {}", name, e.getMessage());
+        }
+      }
+    }
+  }
+
+  /**
+   * For a leader: the next transaction that stores a version which is in use, and so far only in
+   * the nodes' folders. Null if there is none. After a step that was lost, the last one is refused,
+   * and the copy begins again a minute later.
+   */
+  public @Nullable Operation nextStep(Reader head, Collection<Deployment> deployments) {
+    for (Deployment deployment : deployments) {
+      for (String name : deployment.versionsInUse()) {
+        if (steps.isEmpty()
+            && library.canRun(name)
+            && StoredJars.find(head, name) == null
+            && mayTry(name)) {
+          planToStore(name);
+        }
+      }
+    }
+    return steps.poll();
+  }
+
+  private void planToStore(String name) {
+    try {
+      PackedVersion packed = library.pack(name, false);
+      packed.pieces().forEach(piece -> plan(tx -> StoredJars.putPiece(tx, piece)));
+      plan(tx -> StoredJars.putVersion(tx, packed.version()));
+    } catch (IOException | TidemarkException e) {
+      LOG.warn("Version {} is in no backup, so keep its jars: {}", name, e.getMessage());
+    }
+  }
+
+  private void plan(Consumer<StoredTransaction> step) {
+    steps.add(new Operation.Inline(tx -> step.accept((StoredTransaction) tx)));
+  }
+
+  private boolean mayTry(String name) {
+    long now = nanoClock.getAsLong();
+    triedNanos.values().removeIf(then -> now - then >= RETRY_NANOS);
+    return triedNanos.putIfAbsent(name, now) == null;
+  }
+}

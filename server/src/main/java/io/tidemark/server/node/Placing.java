@@ -1,0 +1,65 @@
+package io.tidemark.server.node;
+
+import com.google.protobuf.StringValue;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.peer.Messages;
+import io.tidemark.server.peer.Peers;
+import io.tidemark.server.peer.Topic;
+import io.tidemark.server.placement.AddressBook;
+import io.tidemark.server.placement.KnownAddresses;
+import io.tidemark.server.placement.KnownAddresses.Edition;
+import io.tidemark.server.placement.NodeRegister;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import io.tidemark.store.engine.EngineException;
+import java.time.Duration;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the committed {@link NodeRegister}. Nodes also tell each other the addresses, since one
+ * that was away while the leader joined would refuse it, and so never be sent the log.
+ */
+final class Placing {
+  private static final Logger LOG = LoggerFactory.getLogger(Placing.class);
+  private static final Duration INTERVAL = Duration.ofMillis(250);
+
+  private final Store store;
+  private final KnownAddresses addresses;
+  private final Messages<StringValue> messages;
+
+  Placing(Store store, KnownAddresses addresses, Peers peers) {
+    this.store = store;
+    this.addresses = addresses;
+    messages =
+        peers.open(
+            Topic.ADDRESSES,
+            StringValue.parser(),
+            (_, said) -> addresses.offer(Edition.parse(said.getValue())));
+  }
+
+  /** Reads the state, and returns the nanoseconds until it is to be called again. */
+  long check() {
+    try (Snapshot committed = store.committedSnapshot()) {
+      AddressBook book = NodeRegister.addresses(committed);
+      if (!book.equals(addresses.newest().book())) {
+        addresses.offer(new Edition(NodeRegister.writerOfAddresses(committed), book));
+      }
+    } catch (TidemarkException | EngineException e) {
+      LOG.debug("The register of nodes will be read again: {}", e.getMessage());
+    }
+    return INTERVAL.toNanos();
+  }
+
+  /** Call it every few seconds. */
+  void tell(List<NodeConfig.Member> peers) {
+    Edition newest = addresses.newest();
+    if (!newest.written().equals(TxId.ZERO)) {
+      StringValue message = StringValue.of(newest.toJson());
+      peers.forEach(peer -> messages.send(peer.name(), message));
+    }
+  }
+}
