@@ -19,8 +19,10 @@ import net.jpountz.lz4.LZ4Factory;
  * and one LZ4 block.
  */
 public final class Compression {
-  private static final int HEADER = Integer.BYTES;
-  private static final int PLAIN = 0;
+  public static final int HEADER_BYTES = Integer.BYTES;
+
+  /** The header of bytes that follow as they are. */
+  public static final int PLAIN = 0;
 
   /** Less than this takes one packet either way. */
   private static final int LEAST_WORTH_PACKING = 512;
@@ -59,11 +61,11 @@ public final class Compression {
   private static byte[] pack(byte[] plain, int level) {
     if (plain.length >= LEAST_WORTH_PACKING && mayShrink(plain)) {
       byte[] packed = compress(plain, level);
-      if (packed.length < HEADER + plain.length) {
+      if (packed.length < HEADER_BYTES + plain.length) {
         return packed;
       }
     }
-    return ByteBuffer.allocate(HEADER + plain.length).putInt(PLAIN).put(plain).array();
+    return ByteBuffer.allocate(HEADER_BYTES + plain.length).putInt(PLAIN).put(plain).array();
   }
 
   /** Tries pieces from all over a large input, which is left alone if it is encrypted or packed. */
@@ -81,23 +83,39 @@ public final class Compression {
 
   private static byte[] compress(byte[] plain, int level) {
     int room = (int) Zstd.compressBound(plain.length);
-    var out = ByteBuffer.allocate(HEADER + room);
+    var out = ByteBuffer.allocate(HEADER_BYTES + room);
     ZstdCompressCtx packer = Objects.requireNonNullElseGet(PACKERS.poll(), Compression::newPacker);
     packer.setLevel(level);
-    int frameBytes = packer.compressByteArray(out.array(), HEADER, room, plain, 0, plain.length);
+    int frameBytes =
+        packer.compressByteArray(out.array(), HEADER_BYTES, room, plain, 0, plain.length);
     PACKERS.push(packer);
-    return Arrays.copyOf(out.putInt(-plain.length).array(), HEADER + frameBytes);
+    return Arrays.copyOf(out.putInt(-plain.length).array(), HEADER_BYTES + frameBytes);
   }
 
   /** Throws {@link IllegalArgumentException} unless these are at most {@code maxBytes}, packed. */
   public static byte[] unpack(byte[] packed, int maxBytes) {
-    if (packed.length < HEADER) {
+    ByteBuffer whole = ByteBuffer.wrap(packed);
+    return isPlain(whole)
+        ? Arrays.copyOfRange(packed, HEADER_BYTES, packed.length)
+        : expand(whole, maxBytes);
+  }
+
+  /** The same for the rest of a buffer on the heap. Plain bytes are not copied. */
+  public static ByteBuffer unpack(ByteBuffer packed, int maxBytes) {
+    return isPlain(packed)
+        ? packed.position(packed.position() + HEADER_BYTES)
+        : ByteBuffer.wrap(expand(packed, maxBytes));
+  }
+
+  public static boolean isPlain(ByteBuffer packed) {
+    if (packed.remaining() < HEADER_BYTES) {
       throw new IllegalArgumentException("packed bytes are cut short");
     }
-    int header = ByteBuffer.wrap(packed).getInt();
-    if (header == PLAIN) {
-      return Arrays.copyOfRange(packed, HEADER, packed.length);
-    }
+    return packed.getInt(packed.position()) == PLAIN;
+  }
+
+  private static byte[] expand(ByteBuffer packed, int maxBytes) {
+    int header = packed.getInt();
     if (header < -maxBytes || header > maxBytes) {
       throw new IllegalArgumentException("cannot unpack to " + Math.abs((long) header) + " bytes");
     }
@@ -112,19 +130,20 @@ public final class Compression {
     throw new IllegalArgumentException("packed bytes are cut short");
   }
 
-  private static int fromZstd(byte[] packed, byte[] plain) {
+  private static int fromZstd(ByteBuffer packed, byte[] plain) {
     var unpacker = Objects.requireNonNullElseGet(UNPACKERS.poll(), ZstdDecompressCtx::new);
     try {
-      int frameBytes = packed.length - HEADER;
-      return unpacker.decompressByteArray(plain, 0, plain.length, packed, HEADER, frameBytes);
+
+      return unpacker.decompressByteArray(
+          plain, 0, plain.length, packed.array(), packed.position(), packed.remaining());
     } finally {
       UNPACKERS.push(unpacker);
     }
   }
 
-  private static int fromLz4(byte[] packed, byte[] plain) {
+  private static int fromLz4(ByteBuffer packed, byte[] plain) {
     var decompressor = LZ4Factory.safeInstance().safeDecompressor();
-    return decompressor.decompress(packed, HEADER, packed.length - HEADER, plain, 0);
+    return decompressor.decompress(packed.array(), packed.position(), packed.remaining(), plain, 0);
   }
 
   /** Keys and names repeat in short runs, and a small table of them stays in the cache. */

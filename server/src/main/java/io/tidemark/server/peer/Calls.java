@@ -3,10 +3,9 @@ package io.tidemark.server.peer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.EventLoop;
 import io.tidemark.server.peer.CallFailedException.Fate;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +51,7 @@ public final class Calls {
       return neverSent(peer);
     }
     long number = lastNumber.incrementAndGet();
-    ByteBuf frame = frameOf(topic, number, REQUEST, request);
+    byte[] frame = frameOf(topic, number, REQUEST, request);
     var reply = new CompletableFuture<byte[]>();
     inFlight.put(number, new Pending(connection, reply));
     if (!connection.send(frame)) {
@@ -76,10 +75,11 @@ public final class Calls {
   TopicHandler handler() {
     return new TopicHandler() {
       @Override
-      public void frame(Connection connection, ByteBuf frame) {
-        long number = frame.readLong();
-        int kind = frame.readByte();
-        byte[] body = ByteBufUtil.getBytes(frame);
+      public void frame(Connection connection, ByteBuffer frame) {
+        long number = frame.getLong();
+        int kind = frame.get();
+        byte[] body = new byte[frame.remaining()];
+        frame.get(body);
         if (kind == REQUEST) {
           serve(connection, number, body);
           return;
@@ -110,9 +110,9 @@ public final class Calls {
   /**
    * Refuses a request on a topic that this node has not opened, so that its caller need not wait.
    */
-  static void refuse(Connection connection, Topic topic, ByteBuf frame) {
-    long number = frame.readLong();
-    if (frame.readByte() == REQUEST) {
+  static void refuse(Connection connection, Topic topic, ByteBuffer frame) {
+    long number = frame.getLong();
+    if (frame.get() == REQUEST) {
       connection.reply(frameOf(topic, number, NOT_SERVED, new byte[0]));
     }
   }
@@ -127,9 +127,9 @@ public final class Calls {
             .thenAccept(connection::reply);
   }
 
-  private static ByteBuf frameOf(Topic topic, long number, int kind, byte[] body) {
-    ByteBuf frame = Connection.newFrame(topic, HEADER_BYTES + body.length);
-    return frame.writeLong(number).writeByte(kind).writeBytes(body);
+  private static byte[] frameOf(Topic topic, long number, int kind, byte[] body) {
+    ByteBuffer frame = Frames.allocate(topic, HEADER_BYTES + body.length);
+    return frame.putLong(number).put((byte) kind).put(body).array();
   }
 
   private static String describe(Throwable failure) {

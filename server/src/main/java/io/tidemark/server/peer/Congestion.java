@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -30,7 +28,7 @@ final class Congestion {
       new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, NAME_BYTES);
   private static final String SYSTEM = setting("tcp_congestion_control");
   private static final boolean PREFERS_RENO =
-      Epoll.isAvailable() && prefersReno(SYSTEM, setting("tcp_allowed_congestion_control"));
+      prefersReno(SYSTEM, setting("tcp_allowed_congestion_control"));
 
   private Congestion() {}
 
@@ -43,7 +41,7 @@ final class Congestion {
 
   /** Goes back to the system's choice. */
   static void leaveToSystem(Channel channel) {
-    if (PREFERS_RENO && channel instanceof EpollSocketChannel) {
+    if (PREFERS_RENO) {
       try {
         channel.config().setOption(OPTION, name(SYSTEM));
       } catch (ChannelException _) {

@@ -1,36 +1,24 @@
 package io.tidemark.server.peer;
 
-import com.google.protobuf.CodedOutputStream;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.InvalidProtocolBufferException;
-import com.google.protobuf.MessageLite;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.List;
+import java.nio.ByteBuffer;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * An authenticated connection on one lane. A frame is a 4-byte length and that many bytes, of which
- * the first names the topic; an empty frame only keeps the connection alive.
- */
-// A failed write or close needs no listener: it ends in exceptionCaught or channelInactive.
-@SuppressWarnings("FutureReturnValueIgnored")
-final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-  static final int LENGTH_BYTES = Integer.BYTES;
+/** An authenticated connection on one lane, which carries {@link Frames}. */
+final class Connection implements TlsSocket.Listener {
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-  private final Channel channel;
-  private final ChannelHandlerContext beneathTls;
+  private final TlsSocket socket;
+  private final Frames frames;
   private final Identity identity;
   private final Greeting greeting;
   private final int version;
@@ -41,61 +29,26 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private int silentTicks;
 
   Connection(
-      Channel channel,
+      EpollSocketChannel channel,
+      SSLEngine engine,
       Identity identity,
       Greeting greeting,
       int version,
       OpenLane open,
       boolean dialled) {
-    this.channel = channel;
-    this.beneathTls = channel.pipeline().context(SslHandler.class);
+
     this.identity = identity;
     this.greeting = greeting;
     this.version = version;
     this.open = open;
     this.dialled = dialled;
+    frames = new Frames(open.lane());
+    socket = new TlsSocket(channel, engine, open.loop(), this);
   }
 
-  /** A frame with its length and topic written, and room for a body of exactly that length. */
-  static ByteBuf newFrame(Topic topic, int bodyBytes) {
-    topic.lane().requireFits(1 + bodyBytes);
-    return newFrame(1 + bodyBytes).writeByte(topic.code());
-  }
-
-  /** The same with no topic: a greeting, or with no bytes, a keep-alive. */
-  static ByteBuf newFrame(int bytes) {
-    return ByteBufAllocator.DEFAULT.directBuffer(LENGTH_BYTES + bytes).writeInt(bytes);
-  }
-
-  static ByteBuf frameOf(Topic topic, MessageLite message) {
-    int bytes = message.getSerializedSize();
-    ByteBuf frame = newFrame(topic, bytes);
-    try {
-      var out = CodedOutputStream.newInstance(frame.nioBuffer(frame.writerIndex(), bytes));
-      message.writeTo(out);
-      out.flush();
-    } catch (IOException e) {
-      frame.release();
-      throw new UncheckedIOException(e);
-    }
-    return frame.writerIndex(frame.writerIndex() + bytes);
-  }
-
-  /** The first connection that can send so many bytes at once, or else the one done soonest. */
-  static @Nullable Connection quickest(List<Connection> connections, int bytes) {
-    Connection best = null;
-    double least = Double.POSITIVE_INFINITY;
-    for (Connection next : connections) {
-      double load = next.load(bytes);
-      if (load <= 1) {
-        return next;
-      }
-      if (load < least) {
-        best = next;
-        least = load;
-      }
-    }
-    return best;
+  /** See {@link TlsSocket#start}. */
+  void start(byte[] decrypted, byte[] received) {
+    socket.start(decrypted, received);
   }
 
   String peer() {
@@ -130,40 +83,41 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   boolean isOpen() {
-    return channel.isActive();
+    return socket.isOpen();
   }
 
-  private double load(int moreBytes) {
-    long room = channel.bytesBeforeUnwritable();
-    long queued = Math.max(0, lane().maxQueuedBytes() - room);
-    return room == 0 ? Double.MAX_VALUE : SendWindow.of(channel).load(queued + moreBytes);
+  /** See {@link SendWindow#load}. */
+  double load(int moreBytes) {
+    return socket.load(moreBytes, lane().maxQueuedBytes());
+  }
+
+  int packetBytes() {
+    return socket.packetBytes();
   }
 
   /** While a connection is not read, TCP holds its sender back. */
   void setReading(boolean reading) {
-    channel.config().setAutoRead(reading);
+    socket.setReading(reading);
   }
 
   void useSystemsCongestionControl() {
-    Congestion.leaveToSystem(channel);
+    socket.useSystemsCongestionControl();
   }
 
-  /** Takes over the frame. False means that none of it was sent, or ever will be. */
-  boolean send(ByteBuf frame) {
-    boolean active = channel.isActive();
-    if (!active || !channel.isWritable()) {
-      open.traffic().overflows.add(active ? 1 : 0);
-      frame.release();
+  /** Any thread may send. False means that none of the frame was sent, or ever will be. */
+  @CanIgnoreReturnValue
+  boolean send(byte[] frame) {
+    if (!socket.send(frame, lane().maxQueuedBytes())) {
+      open.traffic().overflows.add(isOpen() ? 1 : 0);
       return false;
     }
     spoke = true;
-    open.traffic().sent.add(frame.readableBytes());
-    channel.writeAndFlush(frame, channel.voidPromise());
+    open.traffic().sent.add(frame.length);
     return true;
   }
 
   /** Sends a reply, or else closes, so that the other side never waits for a dropped one. */
-  boolean reply(ByteBuf frame) {
+  boolean reply(byte[] frame) {
     boolean sent = send(frame);
     if (!sent) {
       close();
@@ -173,8 +127,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
   /** Sends an empty frame, unless something else has been sent since the last call. */
   void keepAlive() {
-    if (!spoke && channel.isWritable()) {
-      channel.writeAndFlush(newFrame(0), channel.voidPromise());
+    if (!spoke) {
+      var _ = socket.send(Frames.allocate(0).array(), lane().maxQueuedBytes());
     }
     spoke = false;
   }
@@ -187,43 +141,35 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   void close() {
-    // Beneath TLS, whose orderly goodbye would wait behind whatever is stuck.
-    beneathTls.close();
+    socket.close();
+  }
+
+  /** Closes the connection because of an error in a message from it. */
+  void fail(Throwable cause) {
+    socket.close(cause);
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-    if (frame.skipBytes(LENGTH_BYTES).isReadable()) {
-      TopicHandler handler = open.handlers().get((int) frame.readByte());
-      if (handler != null) {
-        handler.frame(this, frame);
+  public void onBytes(ByteBuffer bytes) throws IOException {
+    heard = true; // Part of a frame counts too, since a large one may take long.
+    while (bytes.hasRemaining() && isOpen()) {
+      ByteBuffer frame = frames.next(bytes);
+      if (frame != null && frame.hasRemaining()) {
+        TopicHandler handler = open.handlers().get((int) frame.get());
+        if (handler != null) {
+          handler.frame(this, frame);
+        }
       }
     }
   }
 
-  /** Part of a frame counts too, since a large one may take long. */
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    heard = true;
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    open.handlers().values().forEach(handler -> handler.closed(this));
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    fail(cause);
-  }
-
-  /** Closes the connection because of an error on it, or in a message from it. */
-  void fail(Throwable cause) {
+  public void onClosed(@Nullable Throwable cause) {
     if (cause instanceof IOException && !(cause instanceof InvalidProtocolBufferException)) {
       LOG.debug("Lost the {} connection with {}", open.lane(), peer(), cause);
-    } else {
+    } else if (cause != null) {
       LOG.warn("Closing the {} connection with {}", open.lane(), peer(), cause);
     }
-    close();
+    open.handlers().values().forEach(handler -> handler.closed(this));
   }
 }

@@ -1,14 +1,12 @@
 package io.tidemark.server.peer;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.UnsafeByteOperations;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.LogEntry;
 import io.tidemark.wire.v1.Peer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.function.Consumer;
 
 /**
@@ -48,9 +46,7 @@ public final class ConsensusLanes {
     for (Route.Hop hop : route.hops()) {
       routed.addHops(Peer.Routed.Hop.newBuilder().setFrom(hop.from()).setTo(hop.to()));
     }
-    ByteBuf frame = Connection.frameOf(Topic.ENTRIES, routed.build());
-    passOn(route, frame);
-    frame.release();
+    passOn(route, Frames.of(Topic.ENTRIES, routed.build()));
   }
 
   private void receive(String peer, Peer.Consensus message) {
@@ -61,27 +57,26 @@ public final class ConsensusLanes {
   }
 
   /** Passes the frame on before unpacking it. */
-  private void receiveBulk(Connection connection, ByteBuf frame) throws IOException {
-    byte[] bytes = ByteBufUtil.getBytes(frame);
-    CodedInputStream in = UnsafeByteOperations.unsafeWrap(bytes).newCodedInput();
-    in.enableAliasing(true);
-    Peer.Routed routed = Peer.Routed.parseFrom(in);
-    var route =
-        new Route(
-            routed.getHopsList().stream().map(h -> new Route.Hop(h.getFrom(), h.getTo())).toList());
+  private void receiveBulk(Connection connection, ByteBuffer frame) throws IOException {
+    Peer.Routed routed = Frames.parse(Peer.Routed.parser(), frame);
+    var hops = new ArrayList<Route.Hop>(routed.getHopsCount());
+    for (Peer.Routed.Hop hop : routed.getHopsList()) {
+      hops.add(new Route.Hop(hop.getFrom(), hop.getTo()));
+    }
+    var route = new Route(hops);
     Peer.Consensus message = routed.getMessage();
     boolean onRoute =
         message.hasAppend() && route.hops().contains(new Route.Hop(connection.peer(), self));
     if (onRoute) {
-      passOn(route, frame);
+      passOn(route, frame.array());
     }
     String author = onRoute ? route.author() : connection.peer();
-    peers.packer().unpack(connection, bytes.length, () -> receive(author, message));
+    peers.packer().unpack(connection, frame.remaining(), () -> receive(author, message));
   }
 
-  private void passOn(Route route, ByteBuf frame) {
+  private void passOn(Route route, byte[] frame) {
     for (String member : route.next(self)) {
-      peers.send(member, Lane.BULK, frame.retainedSlice(0, frame.writerIndex()));
+      peers.send(member, Lane.BULK, frame);
     }
   }
 }

@@ -3,18 +3,24 @@ package io.tidemark.server.peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.ReferenceCountUtil;
 import io.tidemark.log.NodeId;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.v1.Peer.Greeting;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
@@ -46,13 +52,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   /**
    * Decodes the greeting and no more. The accepting side may send as soon as it has greeted, so
-   * whatever follows stays in this decoder, which passes it on when it is replaced.
+   * whatever follows stays in this decoder, which passes it on when it is removed.
    */
   private static final class OneFrame extends LengthFieldBasedFrameDecoder {
     private boolean decoded;
 
     OneFrame() {
-      super(Connection.LENGTH_BYTES + MAX_GREETING_BYTES, 0, Connection.LENGTH_BYTES);
+      super(Frames.LENGTH_BYTES + MAX_GREETING_BYTES, 0, Frames.LENGTH_BYTES);
     }
 
     @Override
@@ -65,7 +71,6 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   private static final int TIMEOUT_SECONDS = 3;
   private static final int MAX_GREETING_BYTES = 1024;
-  private static final int MAX_UNFLUSHED_MESSAGES = 64;
 
   private final PeerAuthenticator authenticator;
   private final SslHandler tls;
@@ -94,7 +99,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       @Nullable Greeting request,
       Check check) {
     var handshake =
-        new Handshake(authenticator, context.newHandler(channel.alloc()), request, check);
+        new Handshake(
+            authenticator, new SslHandler(context.newEngine(channel.alloc())), request, check);
     var result = handshake.result;
     var timeout =
         channel
@@ -114,14 +120,9 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     return result;
   }
 
-  private static LengthFieldBasedFrameDecoder frames(int maxBodyBytes) {
-    int prefix = Connection.LENGTH_BYTES;
-    return new LengthFieldBasedFrameDecoder(prefix + maxBodyBytes, 0, prefix);
-  }
-
-  private static void send(Channel channel, Greeting greeting) {
-    byte[] body = greeting.toByteArray();
-    channel.writeAndFlush(Connection.newFrame(body.length).writeBytes(body));
+  private static ChannelFuture send(Channel channel, Greeting greeting) {
+    byte[] frame = Frames.fill(Frames.allocate(greeting.getSerializedSize()), greeting);
+    return channel.writeAndFlush(Unpooled.wrappedBuffer(frame));
   }
 
   @Override
@@ -140,7 +141,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-    frame.skipBytes(Connection.LENGTH_BYTES);
+    frame.skipBytes(Frames.LENGTH_BYTES);
     if (identity == null || result.isDone()) {
       throw new IOException("it greeted out of turn");
     }
@@ -151,8 +152,24 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       int version = authenticator.agreeWith(theirs);
       check.require(new NodeId(peer, identity.generation()), theirs.getProcess());
       OpenLane open = authenticator.lane(request == null ? theirs : request);
-      moveToLane(
-          channel, open, new Connection(channel, identity, theirs, version, open, request != null));
+      var connection =
+          new Connection(
+              (EpollSocketChannel) channel,
+              tls.engine(),
+              identity,
+              theirs,
+              version,
+              open,
+              request != null);
+      ChannelFuture greeted =
+          request == null
+              ? send(channel, authenticator.greeting(open.lane().name(), connection.stream()))
+              : channel.newSucceededFuture();
+      greeted.addListener(
+          _ ->
+              channel
+                  .deregister()
+                  .addListener(_ -> handOver(channel, connection, greeted.isSuccess())));
     } catch (IOException e) {
       if (request == null) {
         send(channel, Greeting.newBuilder().setRefusal(String.valueOf(e.getMessage())).build());
@@ -161,32 +178,33 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     }
   }
 
-  private void moveToLane(Channel channel, OpenLane open, Connection connection) {
-    int limit = open.lane().maxQueuedBytes();
-    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(limit - 1, limit));
-    channel
-        .deregister()
-        .addListener(
-            _ -> open.loop().register(channel).addListener(_ -> finish(channel, connection)));
-  }
-
-  private void finish(Channel channel, Connection connection) {
-    if (!channel.isActive()) {
+  /** Gives the connection the socket, the TLS engine, and whatever was read beyond the greeting. */
+  private void handOver(Channel channel, Connection connection, boolean greeted) {
+    if (!greeted || !channel.isActive() || result.isDone()) {
       result.completeExceptionally(new IOException("the connection was closed"));
       return;
     }
-    Lane lane = connection.lane();
-    channel.pipeline().remove(this);
-    // The write path's messages are batches already, and must not wait for the end of a step.
-    if (lane == Lane.CALLS) {
-      channel.pipeline().addLast(new FlushConsolidationHandler(MAX_UNFLUSHED_MESSAGES, true));
-    }
-    channel.pipeline().addLast(connection);
-    if (request == null) {
-      send(channel, authenticator.greeting(lane.name(), connection.stream()));
-    }
-    channel.pipeline().replace(OneFrame.class, null, frames(lane.maxMessageBytes()));
+    ReferenceCountUtil.retain(tls.engine());
+    ChannelPipeline pipeline = channel.pipeline().remove(this);
+    byte[] decrypted = removeLastDecoder(pipeline);
+    byte[] received = removeLastDecoder(pipeline);
+    connection.start(decrypted, received);
     result.complete(connection);
+  }
+
+  /** Returns the bytes that the decoder still held. */
+  private static byte[] removeLastDecoder(ChannelPipeline pipeline) {
+    var held = new ByteArrayOutputStream();
+    var collector =
+        new SimpleChannelInboundHandler<ByteBuf>() {
+          @Override
+          protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+            held.writeBytes(ByteBufUtil.getBytes(bytes));
+          }
+        };
+    ChannelHandler decoder = pipeline.last();
+    pipeline.addLast(collector).remove(decoder).remove(collector);
+    return held.toByteArray();
   }
 
   @Override

@@ -42,7 +42,7 @@ public enum Lane {
     return maxMessageBytes;
   }
 
-  void requireFits(int messageBytes) {
+  void requireFits(long messageBytes) {
     if (messageBytes > maxMessageBytes) {
       throw new IllegalArgumentException(
           "%d bytes are over the %s lane's limit of %d"

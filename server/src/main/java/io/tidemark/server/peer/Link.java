@@ -3,6 +3,7 @@ package io.tidemark.server.peer;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.protobuf.MessageLite;
 import io.tidemark.log.NodeId;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
@@ -46,6 +47,12 @@ final class Link {
   private static final int DEAD_TICKS = 100;
   private static final int TICKS_PER_CERTIFICATE_CHECK = 20;
   private static final int MAX_TICKS_BETWEEN_DIALS = 4;
+
+  /** Compressing a message of so few packets costs both ends more than the packet that it saves. */
+  private static final int MOST_PLAIN_PACKETS = 2;
+
+  /** Between regions bandwidth counts too, however large the packets are. */
+  private static final int MOST_PLAIN_FAR_BYTES = 8 << 10;
 
   private final String peer;
   private final Sockets sockets;
@@ -113,36 +120,57 @@ final class Link {
 
   /** The lane's connection that a message of this size leaves soonest on. */
   @Nullable Connection pick(Lane lane, int bytes) {
-    return Connection.quickest(connections(lane), bytes);
+    return pick(lane, bytes, null);
   }
 
   /**
-   * The lane's open connections, in the order in which to try them. Between regions they take
-   * turns, so that a lost packet holds up few messages, and the spare ones come last. Inside a
-   * region TCP mends a loss before it matters. There one stream that carries both directions, which
-   * the lead does not, takes the fewest packets.
+   * The first connection that can send so many bytes at once, or else the one that is done soonest.
+   * Between regions the streams take turns, so that a lost packet holds up few messages, and the
+   * spare ones come last. Inside a region TCP mends a loss before it matters. There one stream that
+   * carries both directions, which the lead does not, takes the fewest packets.
    */
-  List<Connection> connections(Lane lane) {
-    if (!up) {
-      return List.of();
-    }
+  private @Nullable Connection pick(Lane lane, int bytes, @Nullable Connection except) {
     // A call's reply comes back on its stream, and may be large however small the request is.
     boolean calls = lane == Lane.CALLS;
     int regular = calls ? lane.streams() : lane.streams() - lane.spareStreams();
     int first = far || calls ? requireNonNull(turns.get(lane)).getAndIncrement() : 1;
     List<Stream> listed = streamsOf(lane);
-    List<Connection> open = new ArrayList<>(listed.size());
-    for (int i = 0; i < listed.size(); i++) {
+    Connection best = null;
+    double least = Double.POSITIVE_INFINITY;
+    for (int i = 0; i < listed.size() && least > 1 && up; i++) {
       Connection next = listed.get(i < regular ? Math.floorMod(first + i, regular) : i).ifOpen();
-      if (next != null) {
-        open.add(next);
+      double load = next == null || next.equals(except) ? least : next.load(bytes);
+      if (load < least) {
+        best = next;
+        least = load;
       }
     }
-    return open;
+    return best;
   }
 
-  void forward(Topic topic, byte[] message) {
-    redundancy.send(connections(Lane.FORWARD), far, topic, message);
+  /** The lane's open connections. */
+  List<Connection> connections(Lane lane) {
+    return up
+        ? streamsOf(lane).stream().map(Stream::ifOpen).filter(Objects::nonNull).toList()
+        : List.of();
+  }
+
+  /** Sends a message on the {@link Lane#FORWARD} lane, or drops it if the link is down or full. */
+  void forward(Topic topic, MessageLite message) {
+    Connection first = pick(Lane.FORWARD, message.getSerializedSize());
+    if (first == null) {
+      return;
+    }
+    int plainBytes = MOST_PLAIN_PACKETS * first.packetBytes();
+    byte[] frame =
+        redundancy.frameOf(
+            topic, message, far ? Math.min(plainBytes, MOST_PLAIN_FAR_BYTES) : plainBytes);
+    first.send(frame);
+    Connection second =
+        far && redundancy.isTwiceWanted() ? pick(Lane.FORWARD, frame.length, first) : null;
+    if (second != null) {
+      second.send(frame);
+    }
   }
 
   Redundancy redundancy() {

@@ -106,9 +106,13 @@ public final class MessageCodec {
    */
   public static Message decode(Peer.Consensus in) {
     Origin from = decode(in.getFrom());
+    // Nearly all messages are of these two kinds, which carry no gossip.
+    boolean gossips = !in.hasAppend() && !in.hasAck();
     List<Sighting> sightings =
-        in.getFrom().getSightingsList().stream().map(MessageCodec::decode).toList();
-    Proofs proofs = ProofsCodec.decode(in);
+        gossips
+            ? in.getFrom().getSightingsList().stream().map(MessageCodec::decode).toList()
+            : List.of();
+    Proofs proofs = gossips ? ProofsCodec.decode(in) : Proofs.NONE;
     return switch (in.getKindCase()) {
       case APPEND -> {
         Peer.Append m = in.getAppend();
@@ -236,7 +240,7 @@ public final class MessageCodec {
           .setArchiveState(
               archived.checked() ? Peer.ArchiveState.CHECKED : Peer.ArchiveState.UNCHECKED);
     }
-    return out.addAllGaps(encodeGaps(m.gaps()));
+    return m.gaps().isEmpty() ? out : out.addAllGaps(encodeGaps(m.gaps()));
   }
 
   private static List<Peer.Ack.Gap> encodeGaps(List<Gap> gaps) {
@@ -268,7 +272,7 @@ public final class MessageCodec {
             ? new Archived(
                 decode(m.getArchiveEnd()), m.getArchiveState() == Peer.ArchiveState.CHECKED)
             : null,
-        decodeGaps(m.getGapsList()));
+        m.getGapsCount() == 0 ? List.of() : decodeGaps(m.getGapsList()));
   }
 
   private static Peer.Report.Builder encode(Report m) {

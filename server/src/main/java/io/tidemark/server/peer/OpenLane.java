@@ -1,6 +1,6 @@
 package io.tidemark.server.peer;
 
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -9,8 +9,8 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * @param handlers by the code of their topic
  */
-record OpenLane(Lane lane, EventLoop loop, Traffic traffic, Map<Integer, TopicHandler> handlers) {
-  OpenLane(Lane lane, EventLoop loop) {
+record OpenLane(Lane lane, IoEventLoop loop, Traffic traffic, Map<Integer, TopicHandler> handlers) {
+  OpenLane(Lane lane, IoEventLoop loop) {
     this(lane, loop, new Traffic(), new ConcurrentHashMap<>());
   }
 

@@ -3,7 +3,7 @@ package io.tidemark.server.peer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -37,8 +37,8 @@ public final class PeerLoop {
   /** Tells Netty not to wait for input. */
   private static final long NO_WAIT = -1;
 
-  /** The most of a turn that goes to sending what other threads have queued. */
-  private static final long SENDING_NANOS = 2_000_000;
+  /** The most of a turn that goes to tasks from other threads. */
+  private static final long TASKS_NANOS = 2_000_000;
 
   /** Above this part of one processor, the sockets and the duty have a thread each. */
   private static final int BUSY_PERCENT = 50;
@@ -99,7 +99,7 @@ public final class PeerLoop {
     }
   }
 
-  EventLoop eventLoop() {
+  IoEventLoop eventLoop() {
     return sockets;
   }
 
@@ -121,7 +121,7 @@ public final class PeerLoop {
         setRelieved(!relieved);
       }
       long pauseNanos = relieved ? Duty.NONE.turn() : takeTurn();
-      sockets.run(pauseNanos > 0 ? pauseNanos : NO_WAIT, SENDING_NANOS);
+      sockets.run(pauseNanos > 0 ? pauseNanos : NO_WAIT, TASKS_NANOS);
     }
     LockSupport.unpark(relief);
   }

@@ -6,9 +6,8 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoop;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Compression;
 import io.tidemark.log.Membership;
@@ -19,6 +18,7 @@ import io.tidemark.server.identity.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -74,7 +74,7 @@ public final class Peers implements AutoCloseable {
     this.config = config;
     this.tls = tls;
     for (Lane lane : Lane.values()) {
-      EventLoop loop = lane == Lane.CALLS ? sockets.newLoop("calls") : loop().eventLoop();
+      IoEventLoop loop = lane == Lane.CALLS ? sockets.newLoop("calls") : loop().eventLoop();
       lanes.put(lane, new OpenLane(lane, loop));
     }
     for (Topic topic : Topic.values()) {
@@ -114,9 +114,8 @@ public final class Peers implements AutoCloseable {
     lane(topic.lane())
         .serve(
             topic,
-            (connection, frame) ->
-                receiver.accept(connection.peer(), parser.parseFrom(frame.nioBuffer())));
-    return (peer, message) -> send(peer, topic.lane(), Connection.frameOf(topic, message));
+            (connection, frame) -> receiver.accept(connection.peer(), Frames.parse(parser, frame)));
+    return (peer, message) -> send(peer, topic.lane(), Frames.of(topic, message));
   }
 
   private <M extends MessageLite> Messages<M> openForward(
@@ -126,21 +125,21 @@ public final class Peers implements AutoCloseable {
             topic,
             (connection, frame) -> {
               Link link = links.get(connection.peer());
-              byte[] packed = link == null ? null : link.redundancy().receive(connection, frame);
-              if (packed != null) {
+              if (link != null && link.redundancy().receive(connection, frame)) {
                 packer.unpack(
                     connection,
-                    packed.length,
+                    Compression.isPlain(frame) ? 0 : frame.remaining(),
                     () -> {
-                      byte[] message = Compression.unpack(packed, Lane.FORWARD.maxMessageBytes());
-                      receiver.accept(connection.peer(), parser.parseFrom(message));
+                      ByteBuffer message =
+                          Compression.unpack(frame, Lane.FORWARD.maxMessageBytes());
+                      receiver.accept(connection.peer(), Frames.parse(parser, message));
                     });
               }
             });
     return (peer, message) -> {
       Link link = links.get(peer);
       if (link != null) {
-        link.forward(topic, message.toByteArray());
+        link.forward(topic, message);
       }
     };
   }
@@ -192,12 +191,10 @@ public final class Peers implements AutoCloseable {
     return Objects.requireNonNull(lanes.get(lane));
   }
 
-  /** Takes over the frame, and drops it if the link is down or full. */
-  void send(String peer, Lane lane, ByteBuf frame) {
-    Connection connection = pick(peer, lane, frame.readableBytes());
-    if (connection == null) {
-      frame.release();
-    } else {
+  /** Sends the frame, or drops it if the link is down or full. */
+  void send(String peer, Lane lane, byte[] frame) {
+    Connection connection = pick(peer, lane, frame.length);
+    if (connection != null) {
       connection.send(frame);
     }
   }

@@ -1,12 +1,9 @@
 package io.tidemark.server.peer;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import com.google.protobuf.MessageLite;
 import io.tidemark.log.Compression;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link Lane#FORWARD} lane to one peer, where a client waits for each message.
@@ -23,33 +20,38 @@ final class Redundancy {
   private volatile boolean twiceWanted;
   private long process;
 
-  void send(List<Connection> connections, boolean far, Topic topic, byte[] message) {
-    byte[] packed = Compression.packMessage(message);
-    ByteBuf frame = Connection.newFrame(topic, HEADER_BYTES + packed.length);
-    frame.writeLong(lastNumber.incrementAndGet());
-    frame.writeBoolean(arrivals.isLossy(System.nanoTime())).writeBytes(packed);
-    var unused = new ArrayList<>(connections);
-    for (int copy = 0; copy < (far && twiceWanted ? 2 : 1); copy++) {
-      Connection connection = Connection.quickest(unused, frame.readableBytes());
-      if (connection != null) {
-        unused.remove(connection);
-        connection.send(frame.retainedSlice());
-      }
+  /** Numbers a message, and compresses it if it is longer than {@code mostPlainBytes}. */
+  byte[] frameOf(Topic topic, MessageLite message, int mostPlainBytes) {
+    int bytes = message.getSerializedSize();
+    if (bytes <= mostPlainBytes) {
+      ByteBuffer frame = numbered(topic, Compression.HEADER_BYTES + bytes);
+      return Frames.fill(frame.putInt(Compression.PLAIN), message);
     }
-    frame.release();
+    byte[] packed = Compression.packMessage(message.toByteArray());
+    return numbered(topic, packed.length).put(packed).array();
+  }
+
+  boolean isTwiceWanted() {
+    return twiceWanted;
   }
 
   /**
-   * The packed message in a frame, or null if it is known to have come before. The lane's thread
-   * only.
+   * Reads a frame up to its packed message, and returns false if that is known to have come before.
+   * The lane's thread only.
    */
-  byte @Nullable [] receive(Connection connection, ByteBuf frame) {
+  boolean receive(Connection connection, ByteBuffer frame) {
     if (connection.process() != process) {
       process = connection.process();
       arrivals = new Arrivals(System.nanoTime());
     }
-    long number = frame.readLong();
-    twiceWanted = frame.readBoolean();
-    return arrivals.add(number, System.nanoTime()) ? ByteBufUtil.getBytes(frame) : null;
+    long number = frame.getLong();
+    twiceWanted = frame.get() != 0;
+    return arrivals.add(number, System.nanoTime());
+  }
+
+  private ByteBuffer numbered(Topic topic, int packedBytes) {
+    return Frames.allocate(topic, HEADER_BYTES + packedBytes)
+        .putLong(lastNumber.incrementAndGet())
+        .put((byte) (arrivals.isLossy(System.nanoTime()) ? 1 : 0));
   }
 }

@@ -4,24 +4,18 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.server.config.Address;
 import io.tidemark.store.os.Scheduler;
@@ -31,9 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
-/** Event loops and socket options: epoll where it exists, and NIO elsewhere. */
+/** Event loops and socket options. */
 final class Sockets implements AutoCloseable {
-  private static final boolean EPOLL = Epoll.isAvailable();
 
   /** Shorter than the kernel's first SYN retry, so a healed link is noticed sooner. */
   private static final int CONNECT_TIMEOUT_MILLIS = 500;
@@ -44,17 +37,9 @@ final class Sockets implements AutoCloseable {
   /** Keeps a backlog out of the kernel, where it could not be seen when choosing a stream. */
   private static final long MAX_UNSENT_IN_KERNEL_BYTES = 256 << 10;
 
-  /** A turn reads at most 256 KiB of one stream, so that a flood of entries delays no heartbeat. */
-  private static final RecvByteBufAllocator READS =
-      new AdaptiveRecvByteBufAllocator(8 << 10, 16 << 10, 64 << 10).maxMessagesPerRead(4);
-
   private final List<EventLoopGroup> groups = new CopyOnWriteArrayList<>();
   private final EventLoop setUpLoop = newLoop("setup");
-  private final PeerLoop core = new PeerLoop(transport());
-
-  private static IoHandlerFactory transport() {
-    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-  }
+  private final PeerLoop core = new PeerLoop(EpollIoHandler.newFactory());
 
   PeerLoop core() {
     return core;
@@ -64,10 +49,10 @@ final class Sockets implements AutoCloseable {
     return setUpLoop;
   }
 
-  EventLoop newLoop(String name) {
+  IoEventLoop newLoop(String name) {
     var group =
         new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("peer-" + name, true), transport());
+            1, new DefaultThreadFactory("peer-" + name, true), EpollIoHandler.newFactory());
     groups.add(group);
     group.execute(Scheduler::takeShortTurns);
     return group.next();
@@ -80,7 +65,7 @@ final class Sockets implements AutoCloseable {
     ChannelFuture bound =
         bootstrap
             .group(setUpLoop)
-            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(tuneThen(accepted))
             .bind(address.resolve())
@@ -98,7 +83,7 @@ final class Sockets implements AutoCloseable {
     var bootstrap =
         new Bootstrap()
             .group(setUpLoop)
-            .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+            .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .disableResolver()
             .handler(tuneThen(_ -> {}));
@@ -127,11 +112,9 @@ final class Sockets implements AutoCloseable {
       protected void initChannel(Channel channel) {
         var config = channel.config();
         config.setOption(ChannelOption.TCP_NODELAY, true);
-        config.setRecvByteBufAllocator(READS);
-        if (EPOLL) {
-          config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
-          config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_IN_KERNEL_BYTES);
-        }
+
+        config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        config.setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_IN_KERNEL_BYTES);
         next.accept(channel);
       }
     };

@@ -1,15 +1,14 @@
 package io.tidemark.server.peer;
 
-import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** Takes what arrives on one topic, on its lane's thread. */
 interface TopicHandler {
   /**
-   * The frame is valid only during the call, and its reader index is just past the topic. Throwing
-   * closes the connection.
+   * The frame may be kept, and its position is just past the topic. Throwing closes the connection.
    */
-  void frame(Connection connection, ByteBuf frame) throws IOException;
+  void frame(Connection connection, ByteBuffer frame) throws IOException;
 
   default void closed(Connection connection) {}
 }
