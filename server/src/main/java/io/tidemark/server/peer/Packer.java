@@ -1,24 +1,21 @@
 package io.tidemark.server.peer;
 
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Decides where messages are compressed and expanded. The core thread does that itself while it has
  * time to spare, since waking another thread costs more than a small message does. The {@code
- * peer-packer} thread takes over while the core is over half busy, and takes every large message.
+ * peer-packer} thread takes over while the core is nearly full, and takes every large message.
  */
 final class Packer {
   /** Compressing this much takes about half a millisecond. */
   private static final int LARGE_BYTES = 256 << 10;
 
   // Handing over less than these would cost the core as much as the work itself.
-  private static final int SMALL_PLAIN_BYTES = 32 << 10;
+  private static final int SMALL_PLAIN_BYTES = 8 << 10;
   private static final int SMALL_PACKED_BYTES = 12 << 10;
-
-  private static final int BUSY_PERCENT = 50;
 
   /** With more than this waiting to be expanded, a connection that adds to it is not read. */
   private static final int MAX_BACKLOG_BYTES = 8 << 20;
@@ -30,18 +27,18 @@ final class Packer {
 
   private final PeerLoop core;
   private final Executor helper;
-  private final ThreadLoad coreLoad;
+
   private final AtomicLong backlogBytes = new AtomicLong();
 
   Packer(PeerLoop core, Executor helper) {
     this.core = core;
     this.helper = helper;
-    coreLoad = new ThreadLoad(List.of(core.socketThread()));
+    helper.execute(core::countCallersLoad);
   }
 
   /** Runs work that compresses so many bytes and sends them, now or on the other thread. */
   void pack(long bytes, Runnable work) {
-    if (bytes < SMALL_PLAIN_BYTES || (core.eventLoop().inEventLoop() && hasTimeFor(bytes))) {
+    if (bytes < SMALL_PLAIN_BYTES || hasTimeFor(bytes)) {
       work.run();
     } else {
       helper.execute(work);
@@ -76,6 +73,6 @@ final class Packer {
   }
 
   private boolean hasTimeFor(long bytes) {
-    return bytes < LARGE_BYTES && !coreLoad.exceeds(BUSY_PERCENT);
+    return bytes < LARGE_BYTES && !core.needsPacker();
   }
 }

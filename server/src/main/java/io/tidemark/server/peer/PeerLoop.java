@@ -10,9 +10,10 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.store.os.Scheduler;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 
 /**
  * The {@code core} thread. Each turn reads the sockets of the write path and then does the {@link
@@ -40,32 +41,40 @@ public final class PeerLoop {
   /** The most of a turn that goes to tasks from other threads. */
   private static final long TASKS_NANOS = 2_000_000;
 
-  /** Above this part of one processor, the sockets and the duty have a thread each. */
-  private static final int BUSY_PERCENT = 50;
+  /** Once all of the work takes more of one processor than this, the {@link Packer} helps. */
+  private static final int PACKING_PERCENT = 85;
 
-  /** A leader has four times the messages to hand across, and so waits for longer. */
-  private static final int BUSY_LEADER_PERCENT = 85;
+  /**
+   * Above this, a follower's sockets and duty have a thread each, so that it acknowledges sooner.
+   */
+  private static final int RELIEF_PERCENT = 55;
+
+  /** The same for a leader, of whose work the packer has a quarter by then. */
+  private static final int LEADERS_RELIEF_PERCENT = 100;
 
   private final Thread thread;
   private final Thread relief;
-  private final IntPredicate loadExceeds;
+  private final List<Thread> workers = new CopyOnWriteArrayList<>();
+  private final IntSupplier loadPercent;
   private final ManualIoEventLoop sockets;
   private final Object turnLock = new Object();
   private volatile Duty duty = Duty.NONE;
   private volatile boolean woken;
   private volatile boolean relieved;
   private volatile boolean leading;
+  private volatile boolean needsPacker;
 
   PeerLoop(IoHandlerFactory transport) {
-    this(transport, threads -> new ThreadLoad(threads)::exceeds);
+    this(transport, threads -> new ThreadLoad(threads)::percent);
   }
 
-  PeerLoop(IoHandlerFactory transport, Function<List<Thread>, IntPredicate> loadOf) {
+  PeerLoop(IoHandlerFactory transport, Function<List<Thread>, IntSupplier> loadOf) {
     thread = new DefaultThreadFactory("core", true).newThread(this::run);
     thread.setName("core");
     relief = new DefaultThreadFactory("core", true).newThread(this::relieve);
     relief.setName("core-relief");
-    loadExceeds = loadOf.apply(List.of(thread, relief));
+    workers.addAll(List.of(thread, relief));
+    loadPercent = loadOf.apply(workers);
     sockets =
         new ManualIoEventLoop(thread, transport) {
           @Override
@@ -103,8 +112,16 @@ public final class PeerLoop {
     return sockets;
   }
 
-  Thread socketThread() {
-    return thread;
+  /** Counts the calling thread's time as part of this loop's load, as it does some of the work. */
+  void countCallersLoad() {
+    workers.add(Thread.currentThread());
+  }
+
+  /**
+   * Whether the calling thread has the duty, and is too busy to compress or expand messages too.
+   */
+  boolean needsPacker() {
+    return needsPacker && !(relieved && sockets.inEventLoop());
   }
 
   /** Closes the connections and ends the threads. */
@@ -117,19 +134,16 @@ public final class PeerLoop {
     Scheduler.takeShortTurns();
     Scheduler.wakeOnTime();
     while (!sockets.isTerminated()) {
-      if (loadExceeds.test(busyPercent()) != relieved) {
+      int load = loadPercent.getAsInt();
+      needsPacker = load > PACKING_PERCENT;
+      boolean needsRelief = load > (leading ? LEADERS_RELIEF_PERCENT : RELIEF_PERCENT);
+      if (needsRelief != relieved) {
         setRelieved(!relieved);
       }
       long pauseNanos = relieved ? Duty.NONE.turn() : takeTurn();
       sockets.run(pauseNanos > 0 ? pauseNanos : NO_WAIT, TASKS_NANOS);
     }
     LockSupport.unpark(relief);
-  }
-
-  /** Two threads take about a sixth more than one, which must not keep them apart. */
-  private int busyPercent() {
-    int alone = leading ? BUSY_LEADER_PERCENT : BUSY_PERCENT;
-    return relieved ? alone + alone / 6 : alone;
   }
 
   /** Whoever gets the duty begins with a turn, which serves any wake-up that went to the other. */
