@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
  */
 final class DutyLoop implements Executor, AutoCloseable {
   /** A sleep longer than this is cut short by {@link #wakeIfIdle}. */
-  static final long SHORT_SLEEP_NANOS = 4_000_000;
+  static final long SHORT_SLEEP_NANOS = 7_000_000;
 
   /** So that a flood of tasks cannot keep the duty from running. */
   private static final int TASKS_PER_TURN = 512;
