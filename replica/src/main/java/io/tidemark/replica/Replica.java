@@ -189,6 +189,11 @@ public final class Replica {
     return behind ? 0 : writes.idleNanos(nowNanos);
   }
 
+  /** How long the next step may still wait, if only proposals have come since the last. */
+  public long idleNanos() {
+    return writes.idleNanos(clock.getAsLong());
+  }
+
   /**
    * Whether a checkpoint is known to be of the history that this node follows. A member that a
    * recovery gave up has one that it takes for committed, and that is not.

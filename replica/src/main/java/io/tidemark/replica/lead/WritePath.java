@@ -175,7 +175,7 @@ public final class WritePath {
     }
   }
 
-  /** How long the core may sleep. While entries are flowing, proposals need not wake it. */
+  /** How long the core may sleep. Each proposal that arrives may shorten that. */
   public long idleNanos(long nowNanos) {
     if (able && term != null && term.sequencer.hasWork()) {
       return 0;
@@ -232,7 +232,9 @@ public final class WritePath {
     private long waitingBytes;
     private long committedSeqno;
     private boolean closed;
-    private long lastEntryNanos = Long.MIN_VALUE;
+    private boolean wasCutShort;
+    private int waitingWrites;
+    private final EntryPacer pacer = new EntryPacer();
     private final StageTimer stages = new StageTimer();
 
     Term(long number) {
@@ -258,6 +260,7 @@ public final class WritePath {
                 proposal, proposalAnswers, bytes, store.drained().seqno(), preparer.wallMillis()));
         holdFloor();
         waitingBytes += bytes;
+        waitingWrites += proposal.count();
       }
     }
 
@@ -283,17 +286,19 @@ public final class WritePath {
       holdFloor();
       sequencer.flush(nowNanos);
       stages.onTaken(waiting.size(), nowNanos);
-      // A step that was cut short goes on at once.
-      if (writes > delegated.size() && waiting.isEmpty()) {
-        lastEntryNanos = nowNanos;
+      wasCutShort = !waiting.isEmpty();
+      if (writes > delegated.size() && !wasCutShort) {
+        pacer.onEntry(writes, nowNanos);
         stages.onSequenced(log.last().seqno(), nowNanos);
       }
     }
 
     long nextEntryNanos() {
-      long spacing = spacingNanos();
+      if (wasCutShort) {
+        return Long.MIN_VALUE;
+      }
       boolean syncing = consensus.isSyncUrgent() && !log.durable().equals(log.last());
-      return lastEntryNanos + (syncing ? Math.max(spacing, LONGEST_SYNC_NANOS) : spacing);
+      return pacer.dueNanos(waitingWrites, spacingNanos(), syncing ? LONGEST_SYNC_NANOS : 0);
     }
 
     /** Sequences another node's proposal, and returns how many keys it has. */
@@ -441,6 +446,7 @@ public final class WritePath {
     private Waiting takeWaiting() {
       Waiting next = waiting.remove();
       waitingBytes -= next.bytes();
+      waitingWrites -= next.proposal().count();
       return next;
     }
 

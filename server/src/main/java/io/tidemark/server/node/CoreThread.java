@@ -1,6 +1,7 @@
 package io.tidemark.server.node;
 
 import io.tidemark.replica.Replica;
+import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.service.Core;
 import io.tidemark.server.peer.PeerLoop;
 import io.tidemark.server.peer.PeerLoop.Duty;
@@ -68,10 +69,11 @@ final class CoreThread implements Core, AutoCloseable {
     execute(() -> task.accept(replica.join()));
   }
 
-  /** Like {@link #post}, but it wakes the thread only if no step is due within two milliseconds. */
-  void postSoon(Consumer<Replica> task) {
-    tasks.add(() -> task.accept(replica.join()));
+  /** Passes on a proposal. While entries flow, that needs a step only if it makes one due. */
+  void propose(String from, Proposal proposal) {
+    tasks.add(() -> replica.join().receive(from, proposal));
     wakeIfIdle();
+    loop.wake();
   }
 
   /** Like {@link #post}, with a result. An exception still stops the node. */
@@ -115,13 +117,17 @@ final class CoreThread implements Core, AutoCloseable {
     loop.assign(Duty.NONE);
   }
 
-  /** A turn that has only sent something, or read proposals for a later entry, needs no step. */
+  /** A turn that has only read answers, or proposals for a later entry, needs no step. */
   private long turn() {
-    long leftNanos = dueNanos - System.nanoTime();
-    if (!stepWanted && leftNanos > 0) {
-      return leftNanos;
-    }
     try {
+      if (!stepWanted && !tasks.isEmpty()) {
+        runTasks();
+        dueNanos = Math.min(dueNanos, System.nanoTime() + replica.join().idleNanos());
+      }
+      long leftNanos = dueNanos - System.nanoTime();
+      if (!stepWanted && leftNanos > 0) {
+        return leftNanos;
+      }
       long sleepNanos = step();
       dueNanos = System.nanoTime() + sleepNanos;
       return sleepNanos;
@@ -132,14 +138,18 @@ final class CoreThread implements Core, AutoCloseable {
     }
   }
 
-  private long step() {
-    stepWanted = false;
-    idle = false;
-    nudged = false;
+  private void runTasks() {
     Runnable task;
     for (int i = 0; i < TASKS_PER_STEP && (task = tasks.poll()) != null; i++) {
       task.run();
     }
+  }
+
+  private long step() {
+    stepWanted = false;
+    idle = false;
+    nudged = false;
+    runTasks();
     boolean tasksAreLeft = !tasks.isEmpty();
     preludes.forEach(Runnable::run);
     long sleepNanos = replica.join().step();

@@ -114,7 +114,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   @Override
   public void send(String leader, Proposal proposal) {
     if (leader.equals(self)) {
-      core.postSoon(replica -> replica.receive(self, proposal));
+      core.propose(self, proposal);
     } else {
       proposals.send(leader, ProposalCodec.encode(proposal));
       warmUp.observe(proposal);
@@ -123,7 +123,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
 
   private void receive(String from, PeerProposal message) {
     Proposal proposal = ProposalCodec.decode(message);
-    core.postSoon(replica -> replica.receive(from, proposal));
+    core.propose(from, proposal);
   }
 
   /** Until the proposer has started, an answer can only be for an earlier process. */
