@@ -28,7 +28,7 @@ final class Cadence {
   private static final long SPLIT_BELOW_BYTES_PER_MICROSECOND = 128;
 
   /** Entries of this size are further apart only because the leader is busy. */
-  private static final long LARGE_ENTRY_BYTES = 64 << 10;
+  private static final long LARGE_ENTRY_BYTES = 16 << 10;
 
   /**
    * Busy machines make commits late now and then, and hubs would make that worse. A full link makes
