@@ -121,7 +121,7 @@ final class Cadence {
   /**
    * If queues return as soon as the split does, it is their cause, and is tried ever more rarely.
    */
-  private void sparePackets(long now) {
+  void sparePackets(long now) {
     if (now >= sparingUntil) {
       boolean relapse = now - sparingUntil < timing.patience();
       sparingNanos = relapse ? Math.min(4 * sparingNanos, timing.withdrawal()) : timing.patience();

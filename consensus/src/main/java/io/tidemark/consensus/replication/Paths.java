@@ -94,6 +94,20 @@ final class Paths {
     return routes.planStraight(describe(voters, now));
   }
 
+  /**
+   * Whether all the voters that commits wait for have had to turn from straight copies to relays.
+   */
+  boolean haveStraightCopiesFailed() {
+    boolean any = false;
+    for (Progress follower : followers.all()) {
+      if (follower.isDecisive() && !follower.fallback().wantsRelay()) {
+        return false;
+      }
+      any |= follower.isDecisive();
+    }
+    return any;
+  }
+
   private List<Recipient> describe(List<Progress> recipients, long now) {
 
     boolean congested = now < congestedUntil;

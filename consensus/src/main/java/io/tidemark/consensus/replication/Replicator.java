@@ -84,6 +84,9 @@ public final class Replicator {
     repeat(paths.overdue(now), now);
     cadence.observeLog(log.last().seqno(), writtenBytes, now);
     cadence.observeCommit(committed, followers.commitTrip(), now);
+    if (paths.haveStraightCopiesFailed()) {
+      cadence.sparePackets(now);
+    }
     boolean split = cadence.isSplit(now);
     if (!split || now - batchedAt >= Cadence.LONGEST_SPACING_NANOS) {
       batchedThrough = log.last().seqno();
