@@ -135,7 +135,12 @@ public final class Compression {
     try {
 
       return unpacker.decompressByteArray(
-          plain, 0, plain.length, packed.array(), packed.position(), packed.remaining());
+          plain,
+          0,
+          plain.length,
+          packed.array(),
+          packed.arrayOffset() + packed.position(),
+          packed.remaining());
     } finally {
       UNPACKERS.push(unpacker);
     }
@@ -143,7 +148,8 @@ public final class Compression {
 
   private static int fromLz4(ByteBuffer packed, byte[] plain) {
     var decompressor = LZ4Factory.safeInstance().safeDecompressor();
-    return decompressor.decompress(packed.array(), packed.position(), packed.remaining(), plain, 0);
+    return decompressor.decompress(
+        packed.array(), packed.arrayOffset() + packed.position(), packed.remaining(), plain, 0);
   }
 
   /** Keys and names repeat in short runs, and a small table of them stays in the cache. */

@@ -129,7 +129,7 @@ public final class Calls {
 
   private static byte[] frameOf(Topic topic, long number, int kind, byte[] body) {
     ByteBuffer frame = Frames.allocate(topic, HEADER_BYTES + body.length);
-    return frame.putLong(number).put((byte) kind).put(body).array();
+    return Frames.bytesOf(frame.putLong(number).put((byte) kind).put(body));
   }
 
   private static String describe(Throwable failure) {

@@ -68,7 +68,7 @@ public final class ConsensusLanes {
     boolean onRoute =
         message.hasAppend() && route.hops().contains(new Route.Hop(connection.peer(), self));
     if (onRoute) {
-      passOn(route, frame.array());
+      passOn(route, Frames.bytesOf(frame));
     }
     String author = onRoute ? route.author() : connection.peer();
     peers.packer().unpack(connection, frame.remaining(), () -> receive(author, message));

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Makes frames, and finds them in one connection's bytes. A frame is a 4-byte length and that many
  * bytes, of which the first names the topic. An empty frame only keeps the connection alive.
  */
+@SuppressWarnings("ByteBufferBackingArray") // A frame fills an array of its own.
 final class Frames {
   static final int LENGTH_BYTES = Integer.BYTES;
 

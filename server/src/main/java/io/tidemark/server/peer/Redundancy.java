@@ -28,7 +28,7 @@ final class Redundancy {
       return Frames.fill(frame.putInt(Compression.PLAIN), message);
     }
     byte[] packed = Compression.packMessage(message.toByteArray());
-    return numbered(topic, packed.length).put(packed).array();
+    return Frames.bytesOf(numbered(topic, packed.length).put(packed));
   }
 
   boolean isTwiceWanted() {
