@@ -13,11 +13,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** An authenticated connection on one lane, which carries {@link Frames}. */
-final class Connection implements TlsSocket.Listener {
+final class Connection implements PeerSocket.Listener {
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-  private final TlsSocket socket;
+  private final PeerSocket socket;
   private final Frames frames;
   private final Identity identity;
   private final Greeting greeting;
@@ -43,10 +43,10 @@ final class Connection implements TlsSocket.Listener {
     this.open = open;
     this.dialled = dialled;
     frames = new Frames(open.lane());
-    socket = new TlsSocket(channel, engine, open.loop(), this);
+    socket = new PeerSocket(channel, engine, open.loop(), this);
   }
 
-  /** See {@link TlsSocket#start}. */
+  /** See {@link PeerSocket#start}. */
   void start(byte[] decrypted, byte[] received) {
     socket.start(decrypted, received);
   }

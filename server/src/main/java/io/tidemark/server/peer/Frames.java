@@ -42,6 +42,11 @@ final class Frames {
     return fill(allocate(topic, message.getSerializedSize()), message);
   }
 
+  /** The whole frame, as it is sent. */
+  static byte[] bytesOf(ByteBuffer frame) {
+    return frame.array();
+  }
+
   /** Writes the message into the rest of the frame, and returns the whole frame. */
   static byte[] fill(ByteBuffer frame, MessageLite message) {
     try {

@@ -9,11 +9,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.store.os.Scheduler;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
-import java.util.function.IntSupplier;
 
 /**
  * The {@code core} thread. Each turn reads the sockets of the write path and then does the {@link
@@ -35,6 +31,15 @@ public final class PeerLoop {
     long turn();
   }
 
+  /** The work of the loop and its helpers, in percent of one processor. */
+  interface Load {
+    /** Only the socket thread asks. Waits are those of a ready thread for a processor. */
+    int percent(boolean countsWaits);
+
+    /** Adds the calling thread to those that are measured. */
+    default void countCaller() {}
+  }
+
   /** Tells Netty not to wait for input. */
   private static final long NO_WAIT = -1;
 
@@ -54,8 +59,7 @@ public final class PeerLoop {
 
   private final Thread thread;
   private final Thread relief;
-  private final List<Thread> workers = new CopyOnWriteArrayList<>();
-  private final IntSupplier loadPercent;
+  private final Load load;
   private final ManualIoEventLoop sockets;
   private final Object turnLock = new Object();
   private volatile Duty duty = Duty.NONE;
@@ -65,16 +69,15 @@ public final class PeerLoop {
   private volatile boolean needsPacker;
 
   PeerLoop(IoHandlerFactory transport) {
-    this(transport, threads -> new ThreadLoad(threads)::percent);
+    this(transport, new ThreadLoad());
   }
 
-  PeerLoop(IoHandlerFactory transport, Function<List<Thread>, IntSupplier> loadOf) {
+  PeerLoop(IoHandlerFactory transport, Load load) {
     thread = new DefaultThreadFactory("core", true).newThread(this::run);
     thread.setName("core");
     relief = new DefaultThreadFactory("core", true).newThread(this::relieve);
     relief.setName("core-relief");
-    workers.addAll(List.of(thread, relief));
-    loadPercent = loadOf.apply(workers);
+    this.load = load;
     sockets =
         new ManualIoEventLoop(thread, transport) {
           @Override
@@ -114,7 +117,7 @@ public final class PeerLoop {
 
   /** Counts the calling thread's time as part of this loop's load, as it does some of the work. */
   void countCallersLoad() {
-    workers.add(Thread.currentThread());
+    load.countCaller();
   }
 
   /**
@@ -133,10 +136,12 @@ public final class PeerLoop {
   private void run() {
     Scheduler.takeShortTurns();
     Scheduler.wakeOnTime();
+    load.countCaller();
     while (!sockets.isTerminated()) {
-      int load = loadPercent.getAsInt();
-      needsPacker = load > PACKING_PERCENT;
-      boolean needsRelief = load > (leading ? LEADERS_RELIEF_PERCENT : RELIEF_PERCENT);
+      // A leader that waits for a processor holds up every node, and more threads get it more time.
+      int percent = load.percent(leading);
+      needsPacker = percent > PACKING_PERCENT;
+      boolean needsRelief = percent > (leading ? LEADERS_RELIEF_PERCENT : RELIEF_PERCENT);
       if (needsRelief != relieved) {
         setRelieved(!relieved);
       }
@@ -157,6 +162,7 @@ public final class PeerLoop {
   private void relieve() {
     Scheduler.takeShortTurns();
     Scheduler.wakeOnTime();
+    load.countCaller();
     while (!sockets.isTerminated()) {
       long pauseNanos;
       synchronized (turnLock) {

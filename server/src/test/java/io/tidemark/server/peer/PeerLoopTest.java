@@ -16,8 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class PeerLoopTest {
   private final AtomicBoolean busy = new AtomicBoolean();
-  private final PeerLoop loop =
-      new PeerLoop(NioIoHandler.newFactory(), _ -> () -> busy.get() ? 200 : 0);
+  private final PeerLoop loop = new PeerLoop(NioIoHandler.newFactory(), _ -> busy.get() ? 200 : 0);
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inTurn = new AtomicInteger();
   private final AtomicInteger mostInTurn = new AtomicInteger();

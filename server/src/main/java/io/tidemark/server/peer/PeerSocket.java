@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Writing is guarded by this object's monitor. Only the loop frees the socket, with that
  * monitor, so no thread can use a file descriptor that has come to mean something else.
  */
-final class TlsSocket implements EpollIoHandle {
+final class PeerSocket implements EpollIoHandle {
   /** Is called on the socket's loop. */
   interface Listener {
     /** Takes all of the bytes, which are valid only during the call. */
@@ -96,7 +96,7 @@ final class TlsSocket implements EpollIoHandle {
   private boolean reading = true;
 
   /** Takes over the socket of a channel that has left its loop, and one reference to the engine. */
-  TlsSocket(EpollSocketChannel channel, SSLEngine engine, IoEventLoop loop, Listener listener) {
+  PeerSocket(EpollSocketChannel channel, SSLEngine engine, IoEventLoop loop, Listener listener) {
     this.channel = channel;
     this.socket = (Socket) channel.fd();
     this.engine = engine;
@@ -263,7 +263,7 @@ final class TlsSocket implements EpollIoHandle {
     while (plain.hasRemaining() && !backlog.isEmpty()) {
       ByteBuffer next = backlog.element();
       int bytes = Math.min(next.remaining(), plain.remaining());
-      plain.put(next.array(), next.position(), bytes);
+      plain.put(next.array(), next.arrayOffset() + next.position(), bytes);
       backlogBytes -= bytes;
       if (!next.position(next.position() + bytes).hasRemaining()) {
         backlog.remove();
