@@ -19,6 +19,9 @@ If its own commits are in the way, it asks for an empty data folder.
 That fix missed a node that was cut off for the whole recovery. Nobody spoke of the recovery any more when it returned, and the first head of the new epoch made it forget the fork.
 It then served its own side until it had caught up. Such a head now counts as news of the recovery. The seeds leave no member out of a recovery, so this was found by reading, and then shown by a test.
 
-**Tests.** `EndOfForkTest`, and the planted `serve-before-the-break`.
+That second fix kept only the floors that the node's own committed log contradicts. A node may also know of the fork from a peer, by a floor that lies beyond its own commits. It still forgot that one, and called its given-up IDs Committed again.
+The test passed by the luck of its one seed: 20 of 25 seeds failed, which showed when an unrelated change sent one more message. Every floor that marks a fork is now kept until the break.
+
+**Tests.** `EndOfForkTest`, on five seeds, and the planted `serve-before-the-break`.
 
 **Cost.** If the given-up side is a majority, the operator runs `recover` again after emptying it.

@@ -235,7 +235,7 @@ public final class Floors {
     all.removeIf(
         kept ->
             kept.floor.id().term() < epoch.firstTerm()
-                && (recovering == null || !kept.contradicted));
+                && (recovering == null || !(kept.contradicted || kept.floor.forked())));
   }
 
   /** Returns whether the floor is settled. */

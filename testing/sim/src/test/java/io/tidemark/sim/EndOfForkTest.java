@@ -10,20 +10,28 @@ import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two nodes of three are resumed from snapshots, and commit. The third has the most advanced log,
  * so a recovery gives up the side of the majority.
  */
+@ParameterizedClass
+@ValueSource(longs = {1, 2, 3, 4, 5})
 class EndOfForkTest {
-  private final Scenario s = new Scenario(3);
-  private final List<Machine> all = s.cluster.machines();
-  private final Machine holder = s.leader();
-  private final List<Machine> pair = s.allBut(holder);
+  private final Scenario s;
+  private final List<Machine> all;
+  private final Machine holder;
+  private final List<Machine> pair;
   private final Head kept;
   private final Head givenUp;
 
-  EndOfForkTest() {
+  EndOfForkTest(long seed) {
+    s = new Scenario(Profile.reference(3), seed);
+    all = s.cluster.machines();
+    holder = s.leader();
+    pair = s.allBut(holder);
     s.allowForks();
     List<Machine.Image> snapshots = pair.stream().map(Machine::image).toList();
     for (int elections = 0; elections < 3; elections++) {
