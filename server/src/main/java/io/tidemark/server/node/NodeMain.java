@@ -1,5 +1,7 @@
 package io.tidemark.server.node;
 
+import io.tidemark.server.metrics.ProcessUsage;
+import io.tidemark.server.thread.IdleClass;
 import io.tidemark.store.engine.rocks.db.Preloader;
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
@@ -26,6 +28,7 @@ public final class NodeMain {
       loadLibraries();
       Node node = start(configFile);
       Startup.claimHeap();
+      IdleClass.start(ProcessUsage::cpuNanos);
       node.awaitStop();
     } finally {
       System.err.close();

@@ -13,6 +13,10 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 
 /** Linux's scheduler, for the threads that every write passes through. */
 public final class Scheduler {
@@ -59,6 +63,8 @@ public final class Scheduler {
   private static final long POLICY_OFFSET = 4;
   private static final long SLICE_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
+  private static final int SCHED_IDLE = 5;
+  private static final int THIS_THREAD = 0;
   private static final long SLICE_NANOS = 300_000;
 
   private Scheduler() {}
@@ -68,15 +74,11 @@ public final class Scheduler {
    * wakes it need not wait for a compaction's turn to end. Kernels before 6.12 ignore this.
    */
   public static void takeShortTurns() {
-    try (Arena arena = Arena.ofConfined()) {
-      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
-      if (SCHED_SETATTR != 0
-          && call(SCHED_GETATTR, attributes, ATTRIBUTES_BYTES) == 0
-          && attributes.get(JAVA_INT, POLICY_OFFSET) == SCHED_OTHER) {
-        attributes.set(JAVA_LONG, SLICE_OFFSET, SLICE_NANOS);
-        var _ = call(SCHED_SETATTR, attributes, 0);
-      }
-    }
+    var _ =
+        change(
+            THIS_THREAD,
+            SCHED_OTHER,
+            attributes -> attributes.set(JAVA_LONG, SLICE_OFFSET, SLICE_NANOS));
   }
 
   /** Has the calling thread's sleeps end on time. Linux otherwise lets each run 50 µs over. */
@@ -99,17 +101,37 @@ public final class Scheduler {
 
   /** Gives this niceness to the process's threads whose names begin so, also to the JVM's own. */
   public static void setNiceness(String namePrefix, int niceness) {
-    for (File thread : requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
-      try {
-        if (Files.readString(thread.toPath().resolve("comm")).startsWith(namePrefix)) {
-          SETPRIORITY.invokeExact(PRIO_PROCESS, Integer.parseInt(thread.getName()), niceness);
-        }
-      } catch (IOException _) {
-        // The thread has just ended.
-      } catch (Throwable e) {
-        throw new IllegalStateException("cannot lower a thread's priority", e);
-      }
-    }
+    forEachThread(
+        (name, thread) -> {
+          try {
+            if (name.startsWith(namePrefix)) {
+              SETPRIORITY.invokeExact(PRIO_PROCESS, thread, niceness);
+            }
+          } catch (Throwable e) {
+            throw new IllegalStateException("cannot lower a thread's priority", e);
+          }
+        });
+  }
+
+  /** Whether a thread may return from the idle class, which needs a raised limit on niceness. */
+  public static boolean mayLeaveIdleClass() {
+    return CompletableFuture.supplyAsync(
+            () ->
+                changePolicy(THIS_THREAD, SCHED_OTHER, SCHED_IDLE)
+                    && changePolicy(THIS_THREAD, SCHED_IDLE, SCHED_OTHER),
+            Thread.ofPlatform().daemon()::start)
+        .join();
+  }
+
+  /** Moves the threads whose names match into the idle class, and all others out of it. */
+  public static void setIdleClass(Predicate<String> names) {
+    forEachThread(
+        (name, thread) -> {
+          boolean idle = names.test(name);
+          var _ =
+              changePolicy(
+                  thread, idle ? SCHED_OTHER : SCHED_IDLE, idle ? SCHED_IDLE : SCHED_OTHER);
+        });
   }
 
   /** How often the calling thread has given up its processor to wait. Preemption does not count. */
@@ -123,9 +145,39 @@ public final class Scheduler {
     return usage[VOLUNTARY_SWITCHES];
   }
 
-  private static long call(long number, MemorySegment attributes, long argument) {
+  /** Shows the name and the kernel's ID of each of the process's threads. */
+  private static void forEachThread(ObjIntConsumer<String> action) {
+    for (File thread : requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
+      try {
+        action.accept(
+            Files.readString(thread.toPath().resolve("comm")), Integer.parseInt(thread.getName()));
+      } catch (IOException _) {
+        // The thread has just ended.
+      }
+    }
+  }
+
+  private static boolean changePolicy(int thread, int from, int to) {
+    return change(thread, from, attributes -> attributes.set(JAVA_INT, POLICY_OFFSET, to));
+  }
+
+  /** Edits a thread's attributes if it has this policy, and says whether the kernel took them. */
+  private static boolean change(int thread, int policy, Consumer<MemorySegment> edit) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
+      if (SCHED_SETATTR == 0
+          || call(SCHED_GETATTR, thread, attributes, ATTRIBUTES_BYTES) != 0
+          || attributes.get(JAVA_INT, POLICY_OFFSET) != policy) {
+        return false;
+      }
+      edit.accept(attributes);
+      return call(SCHED_SETATTR, thread, attributes, 0) == 0;
+    }
+  }
+
+  private static long call(long number, long thread, MemorySegment attributes, long argument) {
     try {
-      return (long) SYSCALL.invokeExact(number, 0L, attributes, argument, 0L);
+      return (long) SYSCALL.invokeExact(number, thread, attributes, argument, 0L);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call the scheduler", e);
     }

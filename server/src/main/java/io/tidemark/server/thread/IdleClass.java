@@ -1,0 +1,112 @@
+package io.tidemark.server.thread;
+
+import com.google.common.base.Splitter;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.store.os.Scheduler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a busy node's background threads in Linux's idle scheduling class. A thread of the write
+ * path that wakes then takes such a thread's core at once. With niceness alone it often waits for
+ * milliseconds, although other cores are free (journal/idle-class.md).
+ *
+ * <p>A thread in that class all but stops while every core is taken, and a safepoint would wait for
+ * it. So the class is used only while this node has its machine mostly to itself, and cores are
+ * left.
+ */
+public final class IdleClass {
+  /** The threads that no write waits for, until they are seconds behind. */
+  private static final Pattern BACKGROUND =
+      Pattern.compile("drain|flush|indexer|rocksdb|log-filler|sealer|auditor");
+
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final long TICK_NANOS = 10_000_000;
+
+  /** Below this share of the machine, a thread that wakes finds a free core anyway. */
+  private static final int BUSY_PERCENT = 30;
+
+  private static final int LEAST_IDLE_PERCENT = 6;
+
+  /** What other processes and the kernel may take. */
+  private static final int MOST_FOREIGN_PERCENT = 35;
+
+  /** A choice stands for this many periods, unless cores run out. */
+  private static final int STEADY_PERIODS = 8;
+
+  /** Processor time on all cores of the machine together, in nanoseconds. */
+  record Usage(long own, long busy, long idle) {
+    Usage since(Usage before) {
+      return new Usage(own - before.own, busy - before.busy, idle - before.idle);
+    }
+  }
+
+  private int periodsWanted;
+  private int periodsBarred;
+
+  IdleClass() {}
+
+  /** Starts a thread that makes the choice for as long as the process lives. */
+  public static void start(LongSupplier processNanos) {
+    Thread.ofPlatform().daemon().name("idle-class").start(() -> run(processNanos));
+  }
+
+  /** Takes one period's usage, and says whether to use the class in the next. */
+  boolean choose(Usage usage) {
+    long all = usage.busy() + usage.idle();
+    boolean isBusy = 100 * usage.own() >= BUSY_PERCENT * all;
+    boolean isRisky =
+        100 * usage.idle() < LEAST_IDLE_PERCENT * all
+            || 100 * (usage.busy() - usage.own()) > MOST_FOREIGN_PERCENT * all;
+    periodsWanted = isBusy ? STEADY_PERIODS : Math.max(0, periodsWanted - 1);
+    periodsBarred = isRisky ? STEADY_PERIODS : Math.max(0, periodsBarred - 1);
+    return periodsWanted > 0 && periodsBarred == 0;
+  }
+
+  private static void run(LongSupplier processNanos) {
+    var rule = new IdleClass();
+    boolean inUse = false;
+    try {
+      Usage before = measure(processNanos);
+      if (!Scheduler.mayLeaveIdleClass()) {
+        LoggerFactory.getLogger(IdleClass.class)
+            .info("Waits near capacity would be shorter with 'ulimit -e 20', or LimitNICE=+0");
+        return;
+      }
+      for (long period = 0; ; period++) {
+        Uninterruptibles.sleepUninterruptibly(PERIOD);
+        Usage now = measure(processNanos);
+        boolean wanted = rule.choose(now.since(before));
+        before = now;
+        // A new thread inherits the class of the one that made it, so all are looked at again.
+        if (wanted != inUse || (inUse && period % STEADY_PERIODS == 0)) {
+          inUse = wanted;
+          Scheduler.setIdleClass(name -> wanted && BACKGROUND.matcher(name).lookingAt());
+        }
+      }
+    } catch (IOException _) {
+      // This is not Linux, or the process has run out of files.
+      if (inUse) {
+        Scheduler.setIdleClass(_ -> false);
+      }
+    }
+  }
+
+  /** The kernel's columns are user, nice, system, idle, waiting for the disk, and interrupts. */
+  private static Usage measure(LongSupplier processNanos) throws IOException {
+    long[] nanos =
+        Splitter.on(' ')
+            .omitEmptyStrings()
+            .splitToStream(Files.readAllLines(Path.of("/proc/stat")).getFirst())
+            .skip(1)
+            .mapToLong(ticks -> Long.parseLong(ticks) * TICK_NANOS)
+            .toArray();
+    long busy = nanos[0] + nanos[1] + nanos[2] + nanos[5] + nanos[6];
+    return new Usage(processNanos.getAsLong(), busy, nanos[3] + nanos[4]);
+  }
+}

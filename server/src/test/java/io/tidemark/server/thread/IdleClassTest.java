@@ -1,0 +1,41 @@
+package io.tidemark.server.thread;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.server.thread.IdleClass.Usage;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class IdleClassTest {
+  private static final Usage BUSY = new Usage(50, 65, 35);
+
+  private final IdleClass rule = new IdleClass();
+
+  private List<Boolean> choices(Usage usage, int periods) {
+    return Stream.generate(() -> rule.choose(usage)).limit(periods).toList();
+  }
+
+  @Test
+  void aQuietNodeKeepsItsThreadsInTheUsualClass() {
+    assertThat(choices(new Usage(10, 12, 88), 20)).containsOnly(false);
+  }
+
+  @Test
+  void aBusyNodeUsesTheIdleClassAtOnceAndThroughAShortLull() {
+    assertThat(rule.choose(BUSY)).isTrue();
+    assertThat(choices(new Usage(10, 12, 88), 20)).startsWith(true, true, true).endsWith(false);
+  }
+
+  @Test
+  void theIdleClassIsLeftAsSoonAsCoresRunOutAndNotTriedAgainAtOnce() {
+    assertThat(rule.choose(BUSY)).isTrue();
+    assertThat(rule.choose(new Usage(85, 98, 2))).isFalse();
+    assertThat(choices(BUSY, 20)).startsWith(false, false, false).endsWith(true);
+  }
+
+  @Test
+  void aNodeThatSharesItsMachineWithBusierProcessesNeverUsesTheIdleClass() {
+    assertThat(choices(new Usage(35, 80, 20), 20)).containsOnly(false);
+  }
+}
