@@ -145,6 +145,10 @@ public final class Contact {
     return now - heardAt < timing.patience();
   }
 
+  boolean hasAnsweredSince(long time) {
+    return heardAt >= time;
+  }
+
   public boolean confirmed() {
     return report != null && report.confirmed();
   }

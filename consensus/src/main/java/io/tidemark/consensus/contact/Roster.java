@@ -237,6 +237,16 @@ public final class Roster {
     return rank;
   }
 
+  /** How many voters are better placed to lead than this member, and have not answered lately. */
+  public int silentRivals(String leader, long since, long now) {
+    long own = distance(now);
+    return (int)
+        otherVoters().stream()
+            .filter(other -> !other.name().equals(leader) && !other.hasAnsweredSince(since))
+            .filter(other -> other.distance(now) < own && !other.region().equals(settings.region()))
+            .count();
+  }
+
   /** Says why no election can succeed, if the hellos show it. */
   public String obstacle(long now) {
     if (others().stream().anyMatch(contact -> contact.hasDropped(self, log.last()))) {

@@ -65,6 +65,11 @@ public record Timing(long lease) {
     return lease / 40;
   }
 
+  /** Followers prepare for an election once their leader has been silent for this long: 200 ms. */
+  public long suspicion() {
+    return lease / 2;
+  }
+
   /** How long a poll may take: 300 ms. */
   public long poll() {
     return lease * 3 / 4;

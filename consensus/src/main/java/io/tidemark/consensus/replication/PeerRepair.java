@@ -40,6 +40,7 @@ public final class PeerRepair {
   private long askedThrough;
   private long heldThrough;
   private long lookedAt = NEVER;
+  private long levelledAt = NEVER;
   private int turn;
 
   public PeerRepair(
@@ -87,16 +88,37 @@ public final class PeerRepair {
     lookedAt = heldThrough > Math.max(last, askedThrough) ? now : NEVER;
   }
 
+  /**
+   * Asks for what others hold beyond this log, once the leader has been silent for a while. Nobody
+   * votes for a shorter log than its own. The leader's neighbours stand first, and the voters that
+   * decide commits get each entry before them, so those neighbours ask every voter.
+   */
+  public void levelIfSilent(long leaderHeardAt, long now) {
+    if (now - leaderHeardAt >= settings.timing().suspicion() && levelledAt < leaderHeardAt) {
+      levelledAt = now;
+      roster.greetSoon(now); // The answers show who else is lost.
+      var rest = new Gap(log.last().seqno(), Long.MAX_VALUE);
+      var request = new GapRequest(state.origin(), state.term(), List.of(rest));
+      (isBesideLeader(now) ? roster.otherVoters() : lenders(now))
+          .forEach(lender -> host.send(lender.name(), request));
+    }
+  }
+
   /** There are none in the leader's own region, where entries cross no long link. */
   private List<Contact> lenders(long now) {
-    List<Contact> neighbours =
-        roster.others().stream()
-            .filter(other -> other.reachable(now) && other.region().equals(settings.region()))
-            .toList();
+    return leader == null || isBesideLeader(now) ? List.of() : neighbours(now);
+  }
+
+  private boolean isBesideLeader(long now) {
     Origin author = leader;
-    return author == null || neighbours.stream().anyMatch(n -> n.name().equals(author.member()))
-        ? List.of()
-        : neighbours;
+    return author != null
+        && neighbours(now).stream().anyMatch(other -> other.name().equals(author.member()));
+  }
+
+  private List<Contact> neighbours(long now) {
+    return roster.others().stream()
+        .filter(other -> other.reachable(now) && other.region().equals(settings.region()))
+        .toList();
   }
 
   /** Relays what it holds of each gap, as far as the budget for repeats goes. */

@@ -217,11 +217,14 @@ public final class Follower implements RaftRole {
       if (backlogged) {
         roster.standAside(timing.aside(), now);
       }
-      return next.unattached(now + rank * timing.stagger());
+      // If the leader's whole region is lost, nobody waits for the turns of its neighbours.
+      int lost = roster.silentRivals(leader, heardAt + timing.suspicion(), now);
+      return next.unattached(now + Math.max(0, rank - lost) * timing.stagger());
     }
     appendWhatFollows();
     if (aligned) {
       peerRepair.askIfDue(now);
+      peerRepair.levelIfSilent(heardAt, now);
     }
     long durable = state.durable().seqno();
     if (!state.confirmed() && bootEntry > 0 && Math.min(leaderCommitted, durable) >= bootEntry) {

@@ -35,6 +35,32 @@ class ElectionTest {
     }
   }
 
+  @Test
+  void aNeighbourThatLacksTheLostLeadersLastEntryBorrowsItAndIsElectedAtOnce() {
+    var s = new Scenario(Profile.reference(7), 1);
+    s.cluster.machines().forEach(Machine::fitQuickDisk);
+    var moved = s.leader().running().service().transferLeadership("east-1");
+    s.await("east leads", moved::isDone);
+    Machine old = s.leader();
+    s.commit(old);
+    s.cluster.setTap((from, to, _) -> !from.equals(old) || s.region("central").contains(to));
+    s.network.between(s.region("central"), s.region("west"), Network.Link::cut);
+    var _ = s.write(old);
+    TxId last = old.running().replicaStatus().applied();
+    s.await(
+        "central has the entry",
+        () ->
+            s.region("central").stream()
+                .allMatch(each -> each.running().replicaStatus().applied().equals(last)));
+    old.kill();
+
+    Machine next = s.leaderAmong(s.allBut(old));
+    s.commit(next);
+
+    assertThat(next).isIn(s.region("east"));
+    assertThat(next.running().replicaStatus().finalStatus(last)).isEqualTo(TxStatus.COMMITTED);
+  }
+
   @ParameterizedTest
   @CsvSource({"3, 80", "3, 200", "7, 80", "7, 200"})
   void aBareMajorityWhoseSyncsOutlastAPollElectsALeader(int voters, long syncMillis) {
