@@ -2,6 +2,7 @@ package io.tidemark.replica.lead;
 
 import io.tidemark.api.Principal;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.execute.Prepared;
@@ -35,6 +36,15 @@ public final class Slot {
     var slot = new Slot(request.caller());
     slot.run = preparer.prepare(head, request, slot, reads);
     slot.proposed = slot.run.result();
+    return slot;
+  }
+
+  /** The same, but the slot has no run if that could be appended to {@code flat}. */
+  public static Slot propose(
+      Preparer preparer, Snapshot head, Request request, ReadTimer reads, ByteWriter flat) {
+    var slot = new Slot(request.caller());
+    slot.proposed =
+        preparer.proposeOwn(head, request, slot, reads, flat, run -> slot.run = run).result();
     return slot;
   }
 

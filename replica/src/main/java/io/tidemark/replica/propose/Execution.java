@@ -16,6 +16,8 @@ final class Execution {
   enum Mode {
     /** This node leads, so the run is final, whatever it read and however it ended. */
     LEADING,
+    /** The same, but the run is proposed as bytes if it can be. */
+    LEADING_FLAT,
     /** Run it here as a head start, and propose the request itself if the run cannot travel. */
     EARLY,
     /** Propose the request itself. */

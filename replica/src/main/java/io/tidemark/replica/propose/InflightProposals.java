@@ -16,6 +16,7 @@ import io.tidemark.replica.status.WriteStage;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
+import io.tidemark.store.txn.execute.WriteCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -191,7 +192,11 @@ final class InflightProposals {
 
   Execution.Mode modeFor(Submission write) {
     if (contact.replicaStatus().leading()) {
-      return Execution.Mode.LEADING;
+      boolean isPlain =
+          write.onlyTerm == Submission.ANY_TERM
+              && write.proposed == null
+              && WriteCodec.isWorthRunning(write.write.request().operation());
+      return isPlain ? Execution.Mode.LEADING_FLAT : Execution.Mode.LEADING;
     }
     boolean inVain = write.staleRuns >= MOST_STALE_RUNS || contact.nowNanos() < unrunUntilNanos;
     return inVain ? Execution.Mode.UNRUN : Execution.Mode.EARLY;
@@ -200,6 +205,9 @@ final class InflightProposals {
   /** Adds a finished run to the open batch, and sends that if it is full. */
   void add(Execution run) {
     Submission write = run.write;
+    if (openSlots.isEmpty() != (run.prepared == null)) {
+      sendOpen(); // A proposal holds bytes or slots, and never both.
+    }
     if (open.isEmpty()) {
       openedNanos = write.startedNanos;
     }

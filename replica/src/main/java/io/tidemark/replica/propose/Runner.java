@@ -191,9 +191,11 @@ public final class Runner {
     if (run.mode == Mode.LEADING) {
       run.prepared = Slot.prepare(preparer, head(), request, reads);
       run.result = run.prepared.proposed;
-      return;
-    }
-    if (run.mode == Mode.EARLY && WriteCodec.isWorthRunning(request.operation())) {
+    } else if (run.mode == Mode.LEADING_FLAT) {
+      Slot slot = Slot.propose(preparer, head(), request, reads, flat);
+      run.prepared = slot.run == null ? null : slot;
+      run.result = slot.proposed;
+    } else if (run.mode == Mode.EARLY && WriteCodec.isWorthRunning(request.operation())) {
       Prepared.Ending ending = preparer.propose(head(), request, reads, flat);
       run.duplicate = ending.duplicate();
       run.result = ending.result();

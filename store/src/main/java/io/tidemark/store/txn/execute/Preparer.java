@@ -44,6 +44,7 @@ import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +167,29 @@ public final class Preparer {
     }
     WriteCodec.putRequest(request, proposal);
     return ending instanceof Ending.Ran ? new Ending.Answered(RUN_IT_HERE) : ending;
+  }
+
+  /**
+   * Runs the request on the leader, and appends the run to a proposal as a follower would, since
+   * the sequencer takes bytes more quickly than objects.
+   *
+   * @param unshipped gets the run instead, if it cannot be appended
+   */
+  public <T> Ending proposeOwn(
+      Snapshot snapshot,
+      Request request,
+      T token,
+      ReadTimer reads,
+      ByteWriter proposal,
+      Consumer<Prepared<T>> unshipped) {
+    var attempt = new Attempt<>(this, request, token, wallMillis());
+    var context =
+        new TransactionContext(catalogs, options, attempt, snapshot, reads, PredictedWrites.NONE);
+    Ending ending = run(attempt, context, snapshot, reads, PredictedWrites.NONE);
+    if (!(ending instanceof Ending.Ran && ship(attempt, context, snapshot, ending, proposal))) {
+      unshipped.accept(prepared(attempt, context, snapshot, ending));
+    }
+    return ending;
   }
 
   /**
