@@ -37,7 +37,7 @@ final class Balancer {
   private static final long ELECTION_NANOS = MILLISECONDS.toNanos(400);
 
   /** After an election, nodes get this long to work off what they held through it. */
-  private static final long CATCH_UP_NANOS = SECONDS.toNanos(1);
+  private static final long CATCH_UP_NANOS = SECONDS.toNanos(3);
 
   /** The mean time between looks at the load. Nodes measure it several times as often. */
   private static final long REBALANCE_NANOS = SECONDS.toNanos(1);
@@ -106,6 +106,10 @@ final class Balancer {
 
   /** Chooses the home anew. Call it whenever a link has changed, before asking for one. */
   void choose() {
+    if (sitsOutElection()) {
+      best.removeIf(link -> !link.isUsable());
+      return;
+    }
     collectUsable(best);
     if (!heardEnough && !best.isEmpty()) {
       firstGreetedAtNanos = Math.min(firstGreetedAtNanos, alarm.now());
@@ -113,10 +117,6 @@ final class Balancer {
           best.stream().map(Link::name).distinct().count() > 1
               || (nodes.links().stream().noneMatch(Link::isUntried) && !secondOpinions.areAwaited())
               || alarm.isDue(firstGreetedAtNanos + SECOND_NODE_NANOS);
-    }
-    if (home != null && isElecting(home)) {
-      narrow(best, home::equals);
-      return;
     }
     narrow(best, inTouch);
     // A near follower that falters is likely to be overloaded, and its load would sink the leader.
@@ -148,6 +148,16 @@ final class Balancer {
       home = best.get(random.nextInt(best.size()));
       home = isFollower(home) ? home : best.get(0);
     }
+  }
+
+  /**
+   * Whether writes are to go on to the same nodes, which hold them until there is a leader. If they
+   * waited here, they would all go to the first node with news.
+   */
+  private boolean sitsOutElection() {
+    return home != null
+        && home.isUsable()
+        && (isElecting(home) || (spreads && best.stream().anyMatch(this::isElecting)));
   }
 
   /**
@@ -183,7 +193,7 @@ final class Balancer {
             .toList();
     if (neighbours.equals(List.of(leader))
         && leader.isUsable()
-        && !leader.leadership().getLeader().isEmpty()
+        && isInTouch(leader)
         && alarm.isDue(leader.refusesWritesUntilNanos)) {
       best.add(leader);
     }
@@ -216,7 +226,7 @@ final class Balancer {
 
   /** The link for the next write, or null if it has to wait. */
   @Nullable Link forWrite() {
-    if (!heardEnough || home == null || !isInTouch(home)) {
+    if (!heardEnough || home == null || !(isInTouch(home) || sitsOutElection())) {
       return null;
     }
     used = true;

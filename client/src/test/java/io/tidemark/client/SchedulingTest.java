@@ -439,6 +439,35 @@ class SchedulingTest {
   }
 
   @Test
+  void aFrozenLeaderDoesNotShareTheClientsOfTheLastNeighbourThatStillNamesIt() {
+    Node frozen = cluster.add("n5", "west", 1);
+    elect(frozen);
+    frozen.announce(2, frozen.name);
+    var clients = hundredClients();
+    frozen.freeze();
+    near.forEach(Node::stall);
+    writeInRounds(clients, 16, 25);
+
+    near.getFirst().announce(2, "");
+    writeInRounds(clients, 2, 25);
+
+    assertThat(frozen.requests).isEmpty();
+  }
+
+  @Test
+  void writesMadeDuringAnElectionAreSharedByTheNearNodes() {
+    warmUp(cluster.client());
+    leader.kill();
+    near.forEach(Node::stall);
+    var _ = offer(5, 400);
+    Stream.of(far, home, spare).forEach(node -> node.announce(1, ""));
+
+    var _ = offer(5, 300);
+
+    assertThat(near).allSatisfy(node -> assertThat(node.requests).hasSizeBetween(1650, 1850));
+  }
+
+  @Test
   void aLeaderThatAllFollowersHaveGivenUpGetsWritesOnlyOnceItAnswersAPing() {
     warmUp(cluster.client());
     leader.freeze();

@@ -261,6 +261,11 @@ public final class Replica {
     return lacksRoom;
   }
 
+  /** For how much of the last moments the core thread was stepping. Any thread may ask. */
+  public int busyPercent() {
+    return utilization.percent();
+  }
+
   /** Whether the process was short of a processor at the last step. Any thread may ask. */
   public boolean isStarved() {
     return starved;

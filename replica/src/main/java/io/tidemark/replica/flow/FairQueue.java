@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,28 @@ public final class FairQueue<K, T> {
       }
     }
     return null;
+  }
+
+  /** Takes the item that came first of all those that may go, whoever's turn it is. */
+  public @Nullable T pollEarliest(ToLongFunction<T> arrival, BiPredicate<K, T> mayGo) {
+    Line<K, T> earliest = null;
+    long earliestArrival = Long.MAX_VALUE;
+    for (Line<K, T> line : turns) {
+      T first = line.items.getFirst();
+      if (arrival.applyAsLong(first) < earliestArrival && mayGo.test(line.owner, first)) {
+        earliest = line;
+        earliestArrival = arrival.applyAsLong(first);
+      }
+    }
+    if (earliest == null) {
+      return null;
+    }
+    earliest.turnsOwed = 0;
+    if (earliest.items.size() == 1) {
+      turns.remove(earliest);
+    }
+    size--;
+    return earliest.items.removeFirst();
   }
 
   /**

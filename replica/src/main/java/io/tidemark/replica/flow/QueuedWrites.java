@@ -7,4 +7,7 @@ public interface QueuedWrites {
 
   /** Whether the queue has been standing, and not only absorbing a burst. */
   boolean isLate();
+
+  /** Whether they wait because of a change of leader, and will be served in order of arrival. */
+  boolean isCatchingUp();
 }

@@ -20,6 +20,9 @@ public interface WriteFlow {
   /** Whether writes wait for this node's own executors, link or state, so another could help. */
   boolean isSaturated();
 
+  /** For how much of the time this node has lately been sequencing. Zero unless it leads. */
+  int sequencerPercent();
+
   /** How many writes wait for their turn. */
   int waiting();
 

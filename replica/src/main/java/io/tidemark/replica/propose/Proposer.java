@@ -98,6 +98,7 @@ public final class Proposer implements WriteFlow {
   private final long boot;
   private final Map<Principal, Share> shares = new ConcurrentHashMap<>();
   private final GateCounts gates;
+  private final ElectionBacklog electionBacklog = new ElectionBacklog();
   private final LeaderContact contact;
   private final WriteQueue writeQueue;
   private final InflightProposals inflight;
@@ -154,7 +155,7 @@ public final class Proposer implements WriteFlow {
     noticed = replica.replicaStatus();
     outOfTouch = true;
     contact = new LeaderContact(noticed);
-    writeQueue = new WriteQueue(host.executors());
+    writeQueue = new WriteQueue(host.executors(), electionBacklog);
     gates = writeQueue.gates();
     replies = new Replies(contact, writeQueue);
     inflight = new InflightProposals(boot, contact, writeQueue, replies, this::sendLater);
@@ -171,7 +172,9 @@ public final class Proposer implements WriteFlow {
   @Override
   public Share queueOf(Principal identity) {
     Share known = shares.get(identity);
-    return known != null ? known : shares.computeIfAbsent(identity, _ -> new Share());
+    return known != null
+        ? known
+        : shares.computeIfAbsent(identity, _ -> new Share(electionBacklog));
   }
 
   /** Queues the writes, and keeps the list. The caller bounds how many it has here. */
@@ -236,12 +239,18 @@ public final class Proposer implements WriteFlow {
   public boolean invitesWrites() {
     ReplicaStatus status = replica.replicaStatus();
     boolean hasLease = status.hasLease(clock.getAsLong());
-    return status.leading() ? hasLease : (hasLease || !outOfTouch) && !replica.farBehind();
+    boolean hasLed = status.leading() && status.committed().term() == status.term();
+    return hasLed ? hasLease : (hasLease || !outOfTouch) && !replica.farBehind();
   }
 
   @Override
   public boolean isSaturated() {
     return saturated && waiting > 0;
+  }
+
+  @Override
+  public int sequencerPercent() {
+    return replica.replicaStatus().leading() ? replica.busyPercent() : 0;
   }
 
   @Override
@@ -326,6 +335,7 @@ public final class Proposer implements WriteFlow {
     if (contact.update(replicaStatus, !replica.farBehind(), nowNanos)) {
       writeQueue.beginTerm();
       inflight.beginTerm();
+      electionBacklog.onNewLeader(nowNanos);
     }
     contact.setLacksRoom(replica.lacksRoom());
     if (replica.isStarved()) {
@@ -389,7 +399,8 @@ public final class Proposer implements WriteFlow {
     watchdog.check(dispatcher.working(), nowNanos);
     giveUpIfDue();
     writeQueue.noteLate(nowNanos);
-    saturated = contact.hasLeader() && writeQueue.hasLateStart(nowNanos);
+    electionBacklog.update(contact, writeQueue);
+    saturated = !electionBacklog.waitsForLeader() && writeQueue.hasLateStart(nowNanos);
     leastCommitNanos = writeQueue.leastCommitNanos();
     inflight.askAgainIfDue();
     gates.sample(

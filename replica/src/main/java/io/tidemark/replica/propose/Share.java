@@ -44,7 +44,16 @@ public final class Share implements QueuedWrites {
   /** Set when its oldest waiting write is found to be late, and cleared when none waits. */
   volatile boolean late;
 
-  Share() {}
+  private final ElectionBacklog electionBacklog;
+
+  Share(ElectionBacklog electionBacklog) {
+    this.electionBacklog = electionBacklog;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return electionBacklog.isOn();
+  }
 
   @Override
   public long queuedBytes() {

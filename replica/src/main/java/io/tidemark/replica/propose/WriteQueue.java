@@ -47,6 +47,7 @@ final class WriteQueue {
 
   private final int executors;
   private final GateCounts gates = new GateCounts();
+  private final ElectionBacklog electionBacklog;
   private final FairQueue<Share, Submission> queue = new FairQueue<>();
 
   /** For each executor at work, the write that it is running, oldest first. */
@@ -69,7 +70,8 @@ final class WriteQueue {
   private long sharedUntilNanos = Long.MIN_VALUE;
   private final LeastDelay leastCommit = new LeastDelay();
 
-  WriteQueue(int executors) {
+  WriteQueue(int executors, ElectionBacklog electionBacklog) {
+    this.electionBacklog = electionBacklog;
     this.executors = executors;
   }
 
@@ -127,11 +129,19 @@ final class WriteQueue {
     return queue.has((share, next) -> share.late && (lacksCredit() || mayLeave(share, next)));
   }
 
+  /** Whether a queue stands, for any reason. */
+  boolean hasLateWrites() {
+    return queue.has((share, _) -> share.late);
+  }
+
   /** Takes the next write that may run. */
   @Nullable Submission start(long now) {
     nowNanos = now;
     while (!lacksCredit()) {
-      Submission next = queue.poll(mayLeave);
+      Submission next =
+          electionBacklog.isOn()
+              ? queue.pollEarliest(write -> write.submittedNanos, mayLeave)
+              : queue.poll(mayLeave);
       if (next == null) {
         return null;
       }

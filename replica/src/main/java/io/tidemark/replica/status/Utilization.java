@@ -7,7 +7,7 @@ public final class Utilization {
 
   private long sinceNanos;
   private long busyNanos;
-  private int percent;
+  private volatile int percent;
 
   public Utilization(long nowNanos) {
     sinceNanos = nowNanos;

@@ -40,7 +40,7 @@ class InflightProposalsTest {
       new ReplicaStatus(
           1, "leader", false, true, HEAD, HEAD, TermHistory.EMPTY.with(1, 1), HEAD, 1);
   private final LeaderContact contact = new LeaderContact(replicaStatus);
-  private final WriteQueue writeQueue = new WriteQueue(8);
+  private final WriteQueue writeQueue = new WriteQueue(8, new ElectionBacklog());
   private final List<Proposal> sent = new ArrayList<>();
   private final InflightProposals inflight =
       new InflightProposals(7, contact, writeQueue, new Replies(contact, writeQueue), sent::add);
@@ -55,7 +55,7 @@ class InflightProposalsTest {
   }
 
   private Share queue(String bank, int calls, boolean backedUp) {
-    var share = new Share();
+    var share = new Share(new ElectionBacklog());
     var request =
         Request.of(new Principal(bank, Role.MEMBER), new Operation.Call("list", Bytes.EMPTY));
     for (int i = 0; i < calls; i++) {

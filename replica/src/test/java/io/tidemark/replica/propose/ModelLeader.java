@@ -39,12 +39,12 @@ final class ModelLeader {
   private record Loser(long proposal, int index) {}
 
   private final LeaderContact contact = new LeaderContact(statusAt(1));
-  private final WriteQueue writeQueue = new WriteQueue(8);
+  private final WriteQueue writeQueue = new WriteQueue(8, new ElectionBacklog());
   private final Replies replies = new Replies(contact, writeQueue);
   private final InflightProposals inflight =
       new InflightProposals(7, contact, writeQueue, replies, this::send);
-  private final Share large = new Share();
-  private final Share small = new Share();
+  private final Share large = new Share(new ElectionBacklog());
+  private final Share small = new Share(new ElectionBacklog());
   private final Queue<Timed<Proposal>> toLeader = new ArrayDeque<>();
   private final Queue<Timed<Sequenced>> toFollower = new ArrayDeque<>();
   private final Queue<Timed<Long>> uncommitted = new ArrayDeque<>();

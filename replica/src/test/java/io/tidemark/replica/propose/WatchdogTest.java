@@ -58,7 +58,7 @@ class WatchdogTest {
     var replicaStatus =
         new ReplicaStatus(
             1, null, false, true, TxId.ZERO, TxId.ZERO, TermHistory.EMPTY, TxId.ZERO, 0);
-    var writeQueue = new WriteQueue(1);
+    var writeQueue = new WriteQueue(1, new ElectionBacklog());
     var replies = new Replies(new LeaderContact(replicaStatus), writeQueue);
     return new Watchdog(preparer.timeLimit(), writeQueue, replies, _ -> {});
   }
@@ -102,7 +102,8 @@ class WatchdogTest {
             refusals.add(reason.code());
           }
         };
-    var submission = new Submission(write, new Share(), Submission.ANY_TERM, nanos);
+    var submission =
+        new Submission(write, new Share(new ElectionBacklog()), Submission.ANY_TERM, nanos);
     runner.begin(List.of(new Execution(submission, Execution.Mode.LEADING)), 1, nanos);
     runner.run();
   }

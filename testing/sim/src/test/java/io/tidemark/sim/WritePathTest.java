@@ -199,6 +199,39 @@ class WritePathTest {
   }
 
   @Test
+  void theBacklogOfAnElectionIsServedInOrderOfArrivalAndNotInTurns() {
+    var s = new Scenario(3);
+    Machine lost = s.leader();
+    Machine survivor = follower(s);
+    lost.kill();
+    s.await("it to be missed", () -> survivor.running().replicaStatus().leader() == null);
+    List<Attempt> large = write(s, survivor, 3000, false, Kind.PLAIN);
+    s.run(ofMillis(1));
+    List<Attempt> small = write(s, survivor, 1, true, Kind.PLAIN);
+
+    var _ = commit(s, small);
+    var _ = commit(s, large);
+
+    assertThat(small.getFirst().id()).isGreaterThan(large.get(2000).id());
+  }
+
+  @Test
+  void identitiesTakeTurnsAgainOnceAnElectionsBacklogIsGone() {
+    var s = new Scenario(3);
+    Machine lost = s.leader();
+    lost.kill();
+    Machine next = s.leaderAmong(s.allBut(lost));
+    s.run(ofSeconds(1));
+    List<Attempt> large = write(s, next, 3000, false, Kind.PLAIN);
+    List<Attempt> small = write(s, next, 1, true, Kind.PLAIN);
+
+    var _ = commit(s, small);
+    var _ = commit(s, large);
+
+    assertThat(small.getFirst().id()).isLessThan(large.get(1000).id());
+  }
+
+  @Test
   void aCrowdOfContendingCallsWaitsAtItsOwnNodeAndDelaysAnotherIdentityLittle() {
     var s = new Scenario(3);
     // Any traffic meets an ordinary disk's stalls, which an idle cluster's usual wait leaves out.

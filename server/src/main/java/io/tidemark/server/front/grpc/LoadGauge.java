@@ -2,7 +2,8 @@ package io.tidemark.server.front.grpc;
 
 /**
  * How busy this node is, as the share of its cores that the process uses. That includes what the
- * kernel spends on sending its packets.
+ * kernel spends on sending its packets. A leader's sequencer is one thread, which may be full while
+ * cores are idle, so it counts instead if it is the busier.
  */
 final class LoadGauge {
   /** The reading moves in steps, so that sessions seldom have a new one to tell. */
@@ -24,10 +25,10 @@ final class LoadGauge {
   }
 
   /** Takes the process's processor time so far. Call it several times a second, from one thread. */
-  void sample(long cpuNanos, long nowNanos) {
+  void sample(long cpuNanos, int sequencerPercent, long nowNanos) {
     if (sampledCpuNanos >= 0 && nowNanos != sampledAtNanos) {
       double used = 100.0 * (cpuNanos - sampledCpuNanos) / (nowNanos - sampledAtNanos) / cores;
-      smoothed += (Math.min(used, 100) - smoothed) / 2;
+      smoothed += (Math.min(Math.max(used, sequencerPercent), 100) - smoothed) / 2;
       if (Math.abs(smoothed - percent) >= STEP) {
         percent = (int) Math.round(smoothed);
       }

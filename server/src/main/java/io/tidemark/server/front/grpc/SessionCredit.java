@@ -67,6 +67,11 @@ final class SessionCredit {
   }
 
   private long limit() {
+    if (account.proposed().isCatchingUp()) {
+      // A write that waited in its client would lose its place to the later ones of smaller banks.
+      long more = QUEUE_BYTES + account.writeBytes().held();
+      return received + Math.min(more, account.writeBytes().room());
+    }
     long queued = account.proposed().queuedBytes();
     long underWay = Math.max(0, account.writeBytes().held() - queued);
     // A standing queue is kept short, so that the client soon tries another node.

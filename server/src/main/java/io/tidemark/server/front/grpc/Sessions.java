@@ -83,7 +83,7 @@ public final class Sessions {
    * one thread at a time.
    */
   public void refresh() {
-    load.sample(ProcessUsage.cpuNanos(), System.nanoTime());
+    load.sample(ProcessUsage.cpuNanos(), replica.writeFlow().sequencerPercent(), System.nanoTime());
     open.forEach(Session::endIfShutOut);
     List<Replica> now = members();
     Set<String> revokedNow = revocations.keys();

@@ -13,7 +13,7 @@ class LoadGaugeTest {
     for (int i = 0; i < 8; i++) {
       nowNanos += 250_000_000;
       cpuNanos += (long) (cores * 250_000_000);
-      gauge.sample(cpuNanos, nowNanos);
+      gauge.sample(cpuNanos, 0, nowNanos);
     }
     return gauge.percent();
   }

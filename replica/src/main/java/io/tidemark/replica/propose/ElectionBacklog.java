@@ -1,0 +1,51 @@
+package io.tidemark.replica.propose;
+
+/**
+ * The time around a change of leader, in which a node serves its writes in order of arrival.
+ *
+ * <p>Identities normally take turns, so that a backlog falls on whoever caused it. Nobody caused
+ * this one. With turns, the largest bank would wait until all the others had been served, and so
+ * several times as long as the leader was away (journal/failover-at-the-peak.md).
+ */
+final class ElectionBacklog {
+  /** A leader that owes an answer for this long is likely to be lost. */
+  private static final long SILENCE_NANOS = 100_000_000;
+
+  /** A backlog that outlasts this is more load than the cluster can take, and turns are fairer. */
+  private static final long LONGEST_NANOS = 3_000_000_000L;
+
+  /** Writes that the last leader left unanswered return to the queue only after a while. */
+  private static final long SHORTEST_NANOS = 500_000_000;
+
+  private boolean hasHadLeader;
+  private boolean waitsForLeader;
+  private long electedNanos = Long.MIN_VALUE / 2;
+  private volatile boolean on;
+
+  /** Any thread may ask. */
+  boolean isOn() {
+    return on;
+  }
+
+  void onNewLeader(long nowNanos) {
+    if (hasHadLeader) {
+      electedNanos = nowNanos;
+      on = true;
+    }
+    hasHadLeader = true;
+  }
+
+  /** Begins it when the leader falls silent, and ends it once no write has waited long. */
+  void update(LeaderContact contact, WriteQueue queue) {
+    boolean isLost = !contact.hasLeader() || contact.isSilentFor(SILENCE_NANOS);
+    long sinceNanos = contact.nowNanos() - electedNanos;
+    boolean goesOn = on && sinceNanos < (queue.hasLateWrites() ? LONGEST_NANOS : SHORTEST_NANOS);
+    on = isLost || goesOn;
+    waitsForLeader = isLost || (goesOn && queue.lacksCredit());
+  }
+
+  /** Whether the leader holds the writes up, so that clients would do no better on another node. */
+  boolean waitsForLeader() {
+    return waitsForLeader;
+  }
+}
