@@ -98,13 +98,20 @@ final class ApplicationIndex implements AutoCloseable {
 
   private void add(BatchReader batch, long term) {
     OpenRun open = runs.open;
+    int space = -1;
+    Table table = null;
+    int prefixLength = 0;
     while (batch.nextTransaction()) {
       while (batch.seqno() > examined && batch.nextWriteIn(Family.RECORD)) {
         byte[] stored = batch.keyArray();
-        Table table = tableOf(stored);
+        if (batch.spaceIndex() != space) {
+          space = batch.spaceIndex();
+          table = tableOf(stored);
+          prefixLength = Space.prefixLength(stored, 0);
+        }
         byte[] value = table == null ? null : batch.copyValue();
         if (table != null && value != null) {
-          byte[] key = Arrays.copyOfRange(stored, Space.prefixLength(stored, 0), batch.keyLength());
+          byte[] key = Arrays.copyOfRange(stored, prefixLength, batch.keyLength());
           open.add(table, Bytes.wrap(key), Bytes.wrap(value), term);
         }
       }

@@ -40,7 +40,7 @@ public final class RecordIndexes implements AutoCloseable {
   public static final Duration PERIOD = Duration.ofMillis(50);
 
   private static final Logger LOG = LoggerFactory.getLogger(RecordIndexes.class);
-  private static final int POSTINGS_IN_RUN = 120_000;
+  private static final int POSTINGS_IN_RUN = 480_000;
   private static final long UPKEEP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MERGE_TURN_NANOS = Duration.ofMillis(25).toNanos();
   private static final long RETRY_NANOS = Duration.ofSeconds(30).toNanos();

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RunMerge implements AutoCloseable {
   /** This many files that have been merged equally often become one. */
-  static final int WIDTH = 16;
+  static final int WIDTH = Integer.SIZE;
 
   private static final long MOST_BYTES = 16L << 30;
   private static final int PAGES_IN_READ = 16;

@@ -70,8 +70,10 @@ final class RunWriter implements AutoCloseable {
       lastSeqno = trailer.after();
       inGroup = true;
     }
-    page.putNumber(seqno - lastSeqno + 1).putNumber(numberAndTag >>> Character.SIZE);
-    page.putByte(numberAndTag >>> Byte.SIZE).putByte(numberAndTag).putSigned(amount);
+    page.putErraticNumber(seqno - lastSeqno + 1).putNumber(numberAndTag >>> Character.SIZE);
+    page.putByte(numberAndTag >>> Byte.SIZE)
+        .putByte(numberAndTag)
+        .putErraticNumber(amount << 1 ^ amount >> 63);
     lastSeqno = seqno;
     total += amount;
   }

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class FileReads implements AutoCloseable {
   private static final int MOST_OPEN_FILES = 32;
 
+  // A shorter read that takes longer has waited for the disk.
+  private static final int SHORT_BYTES = 16 << 10;
+  private static final long DISK_NANOS = 30_000;
+
   /** A read of one file. */
   @FunctionalInterface
   interface Read<T extends @Nullable Object> {
@@ -36,7 +40,7 @@ final class FileReads implements AutoCloseable {
 
   <T extends @Nullable Object> T read(RecordFile file, T ifRetired, Read<T> read) {
     try {
-      return read.from(indexOf(file), (offset, length) -> opened(file).read(offset, length));
+      return read.from(indexOf(file), (offset, length) -> readBytes(file, offset, length));
     } catch (IOException | FormatException e) {
       files.failUnlessRetired(file, e);
       return ifRetired;
@@ -82,6 +86,29 @@ final class FileReads implements AutoCloseable {
       files.indexes().put(file.id(), index);
     }
     return index;
+  }
+
+  /**
+   * A scan in key order jumps about in a file. Once its waits for the disk have cost about as much
+   * as reading all of the file would, it does that, and finds the other rows in the page cache.
+   */
+  private byte[] readBytes(RecordFile file, long offset, int length) throws IOException {
+    PlainFile opened = opened(file);
+    long startNanos = System.nanoTime();
+    byte[] bytes = opened.read(offset, length);
+    if (length < SHORT_BYTES
+        && System.nanoTime() - startNanos > DISK_NANOS
+        && files.notesEnoughWaits(file)) {
+      byte[] part = new byte[RecordFiles.BYTES_IN_A_WAIT];
+      try {
+        for (long at = 0; opened.read(at, part, part.length) == part.length; ) {
+          at += part.length;
+        }
+      } catch (IOException _) {
+        // The scan may not need that sector.
+      }
+    }
+    return bytes;
   }
 
   private PlainFile opened(RecordFile file) throws IOException {

@@ -38,6 +38,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -54,6 +55,10 @@ import org.jspecify.annotations.Nullable;
  * so each read says up to which sequence number it goes.
  */
 public final class RecordFiles {
+  /** A disk reads about this much in the time that it takes to find one row. */
+  static final int BYTES_IN_A_WAIT = 128 << 10;
+
+  private static final int MOST_FILES_WITH_WAITS = 256;
   private static final long CACHED_INDEX_BYTES = 24 << 20;
   private static final int SAMPLED_FILES = 16;
   private static final int MEASURED_TABLES = 1000;
@@ -63,6 +68,7 @@ public final class RecordFiles {
   private final Path folder;
   private final OwnerFilters filters;
   private final LongAdder seeks = new LongAdder();
+  private final Map<Long, Integer> waitsByNumber = new ConcurrentHashMap<>();
   private final NavigableMap<Long, EngineException> damageByNumber = new ConcurrentSkipListMap<>();
   private final Cache<RecordFileId, StoredIndex> indexes =
       Caffeine.newBuilder()
@@ -390,6 +396,17 @@ public final class RecordFiles {
 
   Cache<RecordFileId, StoredIndex> indexes() {
     return indexes;
+  }
+
+  /**
+   * Counts a wait for the disk, and says whether they now add up to a reading of the whole file.
+   */
+  boolean notesEnoughWaits(RecordFile file) {
+    if (waitsByNumber.size() > MOST_FILES_WITH_WAITS) {
+      waitsByNumber.clear();
+    }
+    int waits = waitsByNumber.merge(file.number(), 1, Integer::sum);
+    return waits > file.bytes() / BYTES_IN_A_WAIT && waitsByNumber.remove(file.number()) != null;
   }
 
   void countSeek() {
