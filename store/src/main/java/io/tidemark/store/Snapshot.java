@@ -366,6 +366,12 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
         : Optional.of(base.scanAppended(range, after, through));
   }
 
+  /** The same rows in commit order. Also empty unless the engine has them in that order. */
+  public Optional<Cursor> drainedAppendsInOrder(long after, long through) {
+    requireReadable();
+    return through > baseSeqno ? Optional.empty() : base.scanInCommitOrder(after, through);
+  }
+
   /**
    * A sequence number, this version's or a later one, up to which nothing has written to the spans
    * since this version. It is good for as long as the lineage has not ended.

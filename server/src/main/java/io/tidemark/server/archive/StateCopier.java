@@ -12,8 +12,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
@@ -54,14 +52,6 @@ public final class StateCopier {
 
   private static final int MOST_COPIES_BETWEEN_CHECKS = 30;
 
-  /** The engine never changes a data file, and a checkpoint has a hard link to it. */
-  private record FileId(Path path, @Nullable Object inode, long bytes, FileTime written) {
-    static FileId of(Path path) throws IOException {
-      BasicFileAttributes facts = Files.readAttributes(path, BasicFileAttributes.class);
-      return new FileId(path, facts.fileKey(), facts.size(), facts.lastModifiedTime());
-    }
-  }
-
   private final Archive archive;
   private final String node;
   private final Engine engine;
@@ -78,9 +68,7 @@ public final class StateCopier {
   private long lastMillis;
   private long lastBytes;
 
-  /** The files of the last copy that this process has uploaded, with their pieces. */
-  private Map<FileId, StateCopy.File> uploaded = Map.of();
-
+  private final CopiedFiles uploaded;
   private int uploads;
 
   /** The copy whose pieces are all there. It waits for the log to be archived as far. */
@@ -123,6 +111,7 @@ public final class StateCopier {
     this.progress = progress;
     this.clock = clock;
     this.lasting = lasting;
+    this.uploaded = new CopiedFiles(scratch.resolveSibling("copied"));
     this.recordKeeping = new RecordKeeping(archive, scratch, atOnce, this::isWhole);
   }
 
@@ -263,7 +252,7 @@ public final class StateCopier {
       Set<String> present = ConcurrentHashMap.newKeySet();
       present.addAll(archive.listAll(StateCopy.pieceFolder(archive, node)));
       List<StateCopy.File> files = new ArrayList<>();
-      Map<FileId, StateCopy.File> byId = new HashMap<>();
+      Map<String, List<String>> byId = new HashMap<>();
       List<StateCopy.Named> record = new ArrayList<>();
       for (Path file : MoreFiles.listFiles(scratch)) {
         String name = file.getFileName().toString();
@@ -274,7 +263,7 @@ public final class StateCopier {
         files.add(new StateCopy.File(name, Files.size(file), new ArrayList<>()));
         // Any other file is written anew, perhaps in the same tick of the clock and the same inode.
         if (Files.getAttribute(file, "unix:nlink") instanceof Integer links && links > 1) {
-          byId.put(FileId.of(file), files.getLast());
+          byId.put(CopiedFiles.identityOf(file), files.getLast().pieces());
         }
       }
       record.sort(Comparator.comparingLong(file -> file.id().after()));
@@ -290,12 +279,12 @@ public final class StateCopier {
               Files.delete(scratch.resolve(place.file().name()));
             }
           });
-      uploaded = byId;
+      uploaded.replace(byId);
       uploads++;
       return copy;
     } catch (IOException | RuntimeException e) {
       if (e instanceof DecayedFileException) {
-        uploaded = Map.of(); // The next attempt has the engine check every file.
+        uploaded.replace(Map.of()); // The next attempt has the engine check every file.
       }
       Trees.delete(scratch);
       throw e;
@@ -303,13 +292,9 @@ public final class StateCopier {
   }
 
   private boolean wasUploaded(Path file) {
-    try {
-      return RecordFileId.parse(file.getFileName().toString()).isPresent()
-          ? !doubtsRecord
-          : uploaded.containsKey(FileId.of(file));
-    } catch (IOException _) {
-      return false;
-    }
+    return RecordFileId.parse(file.getFileName().toString()).isPresent()
+        ? !doubtsRecord
+        : !uploaded.piecesOf(file).isEmpty();
   }
 
   /**
@@ -318,11 +303,11 @@ public final class StateCopier {
    * @param turns a piece of a file that was uploaded before is read back by one copy in so many
    */
   private String upload(StateCopy.Place place, Set<String> present, int turns) throws IOException {
-    StateCopy.File before = uploaded.get(FileId.of(scratch.resolve(place.file().name())));
-    if (before == null) {
+    List<String> before = uploaded.piecesOf(scratch.resolve(place.file().name()));
+    if (before.isEmpty()) {
       return readAndUpload(place, present);
     }
-    String piece = before.pieces().get(place.index());
+    String piece = before.get(place.index());
     String name = StateCopy.pieceFolder(archive, node) + piece;
     if ((present.contains(name) && (!isDueForCheck(piece, turns) || isWhole(name)))
         || readAndUpload(place, present).equals(piece)) {

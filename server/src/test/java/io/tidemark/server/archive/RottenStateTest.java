@@ -106,6 +106,20 @@ class RottenStateTest {
     assertThatThrownBy(copier::step).isInstanceOf(EngineException.class);
   }
 
+  @Test
+  void aFileThatWasSoundAtTheLastCopyIsNotReadAgainAfterARestart() throws IOException {
+    flipABit();
+    copy(rotten);
+    flipABit();
+
+    store.names("/state/").forEach(store.objects::remove);
+    copy(rotten);
+
+    assertThat(StateCopy.list(archive)).hasSize(1);
+    assertThat(rotten.damage()).isEmpty();
+    assertRestores();
+  }
+
   private void assertRestores() throws IOException {
     try (RocksEngine restored = RocksEngine.open(folder.resolve("restored"), SMALL)) {
       var _ =

@@ -8,13 +8,12 @@ import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
-import io.tidemark.store.engine.Cursor;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
 /**
- * The rows that some consecutive transactions appended. The engine gives them in key order, and
- * their hashes are held until all can be put in commit order.
+ * The rows that some consecutive transactions appended. Segments give them in key order, and their
+ * hashes are held until all can be put in commit order.
  */
 final class Stretch {
   static final int SEQNO_BITS = 19;
@@ -47,11 +46,10 @@ final class Stretch {
     return hashes.size() / RecordHash.ROW_BYTES;
   }
 
-  /** Takes the row that the cursor is at. If it throws, that row is still to be taken. */
-  void add(Cursor at, Catalog catalog) {
-    byte[] key = at.key();
+  /** Takes a row under its stored key. If it throws, that row is still to be taken. */
+  void add(byte[] key, Versioned stored, Catalog catalog) {
     if (!RequestKeys.RESULTS.contains(key)) {
-      addRow(key, at.value(), catalog);
+      addRow(key, stored, catalog);
     }
     from = Arrays.copyOf(key, key.length + 1);
   }

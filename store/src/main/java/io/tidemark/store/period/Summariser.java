@@ -6,6 +6,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
@@ -85,6 +86,33 @@ public final class Summariser {
       if (done != null) {
         return done;
       }
+      try (Cursor inOrder =
+          committed.drainedAppendsInOrder(stretch.after, stretch.through).orElse(null)) {
+        return inOrder == null
+            ? stepInKeyOrder(committed, catalog)
+            : stepInCommitOrder(inOrder, catalog);
+      }
+    }
+
+    /** The record's files give a whole stretch in one step. */
+    private Step stepInCommitOrder(Cursor rows, Catalog catalog) {
+      var read = new Stretch(stretch.after, stretch.through);
+      long through = stretch.through;
+      for (long bytes = 0, seqno = 0; rows.next(); ) {
+        Versioned row = rows.value();
+        if (row.seqno() > seqno && (read.rows() >= STEP_ROWS || bytes >= STEP_BYTES)) {
+          through = seqno;
+          break;
+        }
+        seqno = row.seqno();
+        bytes += row.value().length;
+        read.add(rows.key(), row, catalog);
+      }
+      stretch = read;
+      return endStretchAt(through);
+    }
+
+    private Step stepInKeyOrder(Snapshot committed, Catalog catalog) {
       var found = committed.drainedAppends(stretch.from(), stretch.after, stretch.through);
       if (found.isEmpty()) {
         return new Step.Idle();
@@ -92,10 +120,11 @@ public final class Summariser {
       try (Cursor rows = found.get()) {
         for (long count = 0, bytes = 0; count < STEP_ROWS && bytes < STEP_BYTES; count++) {
           if (!rows.next()) {
-            return endStretch();
+            return endStretchAt(stretch.through);
           }
-          bytes += rows.value().value().length;
-          stretch.add(rows, catalog);
+          Versioned row = rows.value();
+          bytes += row.value().length;
+          stretch.add(rows.key(), row, catalog);
         }
       }
       if (stretch.rows() > mostStretchRows && span > 1) {
@@ -105,13 +134,13 @@ public final class Summariser {
       return new Step.Busy();
     }
 
-    private Step endStretch() {
+    private Step endStretchAt(long through) {
       stretch.finish(hash);
       tally.addAll(stretch.tally);
       if (stretch.rows() < mostStretchRows / 4) {
         span = Math.min(2 * span, 1 << Stretch.SEQNO_BITS);
       }
-      stretch = stretchAfter(stretch.through);
+      stretch = stretchAfter(through);
       if (stretch.after < period.last().seqno()) {
         return new Step.Busy();
       }

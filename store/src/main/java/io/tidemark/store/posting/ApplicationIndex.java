@@ -150,6 +150,9 @@ final class ApplicationIndex implements AutoCloseable {
         throw new IOException(file.path() + " is damaged", file.damage());
       }
     }
+    if (runs.open.size() > 0 && runs.open.firstSeqno() <= retired) {
+      seal(); // A query finds the index of retired rows only in files.
+    }
     if (merge == null) {
       List<RunFile> old = runs.files.stream().filter(file -> file.through() <= retired).toList();
       for (RunFile file : old) {
@@ -193,10 +196,13 @@ final class ApplicationIndex implements AutoCloseable {
   }
 
   private void sealIfFull() throws IOException {
-    OpenRun open = runs.open;
-    if (open.size() < postingsInRun) {
-      return;
+    if (runs.open.size() >= postingsInRun) {
+      seal();
     }
+  }
+
+  private void seal() throws IOException {
+    OpenRun open = runs.open;
     open.mark();
     var trailer =
         new RunPages.Trailer(indexer.version(), open.after(), open.through(), 0, open.anchor());

@@ -68,6 +68,11 @@ final class OpenRun implements PostingRun {
     return postings.count();
   }
 
+  /** That of its first posting. There must be one. */
+  long firstSeqno() {
+    return postings.seqno(PostingLog.NONE + 1);
+  }
+
   /** The empty run that follows this one's last mark. */
   OpenRun successor() {
     return new OpenRun(through, indexer, postings.emptyOfLikeSize());

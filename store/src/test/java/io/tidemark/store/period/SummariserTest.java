@@ -16,9 +16,13 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.batch.BatchWriter;
+import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.engine.rocks.Rig;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -26,6 +30,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -33,7 +38,7 @@ class SummariserTest {
   private static final Table SUMMED = Table.of("summed", Table.Layout.RECORD);
   private static final Table BROKEN = Table.of("broken", Table.Layout.RECORD);
 
-  private final MemoryEngine engine = new MemoryEngine();
+  private Engine engine = new MemoryEngine();
   private final Random random = new Random(1);
 
   @ParameterizedTest
@@ -54,6 +59,14 @@ class SummariserTest {
       put(Summary.TABLE, put.key(), put.value());
     }
     assertThat(step(summariser)).isInstanceOf(Summariser.Step.Idle.class);
+  }
+
+  @Test
+  void theRecordsFilesGiveTheSameSummaries(@TempDir Path folder) {
+    try (var onDisk = RocksEngine.open(folder, Rig.SMALLEST)) {
+      engine = onDisk;
+      eachPeriodGetsTheHashOfItsRowsInCommitOrderAndItsTotals(1 << 20);
+    }
   }
 
   @Test
@@ -119,7 +132,7 @@ class SummariserTest {
 
   private void commit(Consumer<BatchWriter> writes) {
     var writer = new BatchWriter();
-    writer.begin(1, engine.position().seqno() + 1, 0);
+    writer.beginDated(1, engine.position().seqno() + 1, 1, false);
     writes.accept(writer);
     writer.endTransaction();
     engine.apply(List.of(writer.seal()));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
@@ -43,6 +44,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -105,6 +107,75 @@ class RecordFilesTest {
         byte[] rows = Arrays.copyOf(Files.readAllBytes(pathOf(rig, file)), file.rowBytes());
         assertThat(Hashing.sha256().hashBytes(rows)).isEqualTo(file.hash());
       }
+    }
+  }
+
+  /**
+   * A restore makes files again under names that an earlier release chose. Never change this one.
+   */
+  @Test
+  void theSameRowsMakeTheSameFileInEveryRelease() throws IOException {
+    try (Rig rig = withFiles("state", 1)) {
+      RecordFileId file = filesOf(rig).getFirst();
+
+      assertThat(
+              file.fileName()
+                  + " "
+                  + MoreFiles.asByteSource(pathOf(rig, file)).hash(Hashing.crc32()))
+          .isEqualTo(
+              "record-0-3-14853-330a95ba3cee6d936db33e6e9db56fb1eccab6165cf12f50563b86e29733a0bf e1f320bd");
+    }
+  }
+
+  @Test
+  void aDrainThatFailsHalfWayAndIsSplitAnewLosesAndRepeatsNoRow() throws IOException {
+    try (Rig rig = withFiles("one", 2);
+        Rig failing = dated("failing")) {
+      long firstCut = filesOf(rig).getFirst().through();
+      Path obstacle =
+          Files.createDirectory(failing.folder.resolve("db/record-" + firstCut + "-open"));
+      assertThatThrownBy(() -> failing.engine.apply(log)).isInstanceOf(EngineException.class);
+      Files.delete(obstacle);
+
+      failing.engine.apply(log.subList(0, 1));
+      failing.engine.flush();
+      try (View view = failing.engine.view()) {
+        assertThat(StateDigest.of(view).keys()).isEqualTo(100);
+      }
+      try (Rig crashed = new Rig(failing.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
+        for (Rig each : List.of(failing, crashed)) {
+          each.engine.apply(log);
+          each.restart();
+          assertThat(filesOf(each)).isEqualTo(filesOf(rig));
+          assertSameState(rig, each.engine);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aReaderSeesExactlyItsVersionsRowsWhileFilesAreCutAndRenamed() {
+    try (Rig rig = dated("state")) {
+      var writing =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int file = 0; file < 60; file++) {
+                  append(rig, 20, 50);
+                  seal(rig, TxId.ZERO);
+                  rig.engine.flush();
+                }
+              });
+      while (!writing.isDone()) {
+        try (View view = rig.engine.view()) {
+          long seqno = view.position().seqno();
+          int rows = (int) (seqno + 1) / 2 * 20;
+          assertThat(keys(view.scan(TABLES.getFirst().start(), TABLES.getLast().end())))
+              .hasSize(rows);
+          assertThat(AppendedRows.read(view, 0, seqno, Long.MAX_VALUE).rows()).hasSize(rows);
+        }
+      }
+      writing.join();
+      assertThat(rig.engine.damage()).isEmpty();
     }
   }
 

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.random.RandomGenerator;
@@ -21,7 +22,10 @@ enum Damage {
   RESTORED,
   /** The newest log file has lost its end, synced or not. */
   TORN,
-  /** One bit is wrong in the newest log file, and one in the largest file of the store. */
+  /**
+   * One bit is wrong in the newest log file, and one each in the store's largest table and file of
+   * the record.
+   */
   FLIPPED;
 
   /** Smaller files of the log hold no entries. */
@@ -46,12 +50,14 @@ enum Damage {
       case TORN -> spoil(newestSegment(data), random, true);
       case FLIPPED -> {
         spoil(newestSegment(data), random, false);
-        Optional<File> table =
-            files(data.resolve("engine"))
-                .filter(file -> file.getName().endsWith(".sst"))
-                .max(Comparator.comparingLong(File::length));
-        if (table.isPresent()) {
-          spoil(table.get().toPath(), random, false);
+        for (String kind : List.of(".*\\.sst", "record-\\d.*")) {
+          Optional<File> largest =
+              files(data.resolve("engine"))
+                  .filter(file -> file.getName().matches(kind) && file.length() > 0)
+                  .max(Comparator.comparingLong(File::length));
+          if (largest.isPresent()) {
+            spoil(largest.get().toPath(), random, false);
+          }
         }
       }
     }

@@ -226,9 +226,10 @@ class IndexedStatementsTest {
     }
   }
 
-  @Test
-  void aRetiredStatementOrPaymentReadsFewTransactionsButItsOwn() {
-    start(7, 300);
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1_000_000})
+  void aRetiredStatementOrPaymentReadsFewTransactionsButItsOwn(int postingsInRun) {
+    start(7, postingsInRun);
     TxId paid =
         ledger.call(
             member("a/"), Ledger.TRANSFER, new Transfer("a/EUR0", "c/EUR0", 7, "EUR", null));

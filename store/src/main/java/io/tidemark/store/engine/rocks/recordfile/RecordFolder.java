@@ -46,6 +46,12 @@ final class RecordFolder {
    * syncs as it goes, so that the log's syncs never queue behind all of it.
    */
   static void copy(Path source, Sums.Prefix expected, Path target) throws IOException {
+    if (target.resolveSibling(".").toFile().getUsableSpace() < 2L * expected.bytes()) {
+      throw new EngineException(
+          EngineException.Kind.DISK_FULL,
+          "the disk has no room for a copy of the record's open file",
+          null);
+    }
     var checksum = new CRC32C();
     byte[] bytes = new byte[Math.min(COPY_BYTES, expected.bytes())];
     try (PlainFile in = PlainFile.toRead(source);
