@@ -44,6 +44,7 @@ import io.tidemark.cli.user.TxCommand;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.UnknownFormatException;
 import io.tidemark.server.config.ConfigException;
+import io.tidemark.server.keys.EncryptedBackup;
 import io.tidemark.server.node.NodeMain;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -161,6 +162,9 @@ public final class Main {
       NetworkLibraries.loadInBackground();
     } else if (arguments.length == 2 && named.equals(Optional.of(StartCommand.class))) {
       NodeMain.loadLibraries();
+    }
+    if (named.filter(List.of(BackupCommand.class, RestoreCommand.class)::contains).isPresent()) {
+      EncryptedBackup.warmUp();
     }
     return named.map(verb -> commandLine(List.of(verb))).orElseGet(Main::commandLine);
   }

@@ -8,6 +8,7 @@ import com.google.common.primitives.Longs;
 import io.tidemark.api.Bytes;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.history.BackupFrames;
+import io.tidemark.store.history.StepAhead;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,6 +29,7 @@ import java.util.regex.Pattern;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A file that holds a backup's bytes, encrypted under a key of its own. That key comes from a
@@ -70,6 +72,22 @@ public final class EncryptedBackup {
     this.header = header;
     this.keyId = lines.group(1);
     this.keyringPath = lines.group(2);
+  }
+
+  /**
+   * Has the cipher compiled, in the background. Java uses the processor's AES instructions only
+   * after thousands of calls, which on whole blocks would take a second.
+   */
+  public static void warmUp() {
+    Runnable rehearse =
+        () -> {
+          var blocks = new Blocks(new byte[DataKey.BYTES], new byte[0]);
+          byte[] tiny = new byte[64];
+          for (int i = 0; i < 10_000; i++) {
+            var _ = blocks.decrypt(i, blocks.encrypt(i, tiny, tiny.length));
+          }
+        };
+    Thread.ofPlatform().daemon().name("cipher-warm-up").start(rehearse);
   }
 
   /** Writes a header in place of all that the file holds. */
@@ -126,12 +144,12 @@ public final class EncryptedBackup {
    * The backup's plain bytes. A read throws {@link FormatException} at a block that was changed.
    */
   public InputStream read(DataKey key) throws IOException {
-    return new Decrypting(new Blocks(key), afterHeader());
+    return new Decrypting(new Blocks(key.secret(), header), afterHeader());
   }
 
   /** Keeps so many of the plain bytes, and goes on after them. Closing the stream ends the file. */
   public OutputStream writeAfter(DataKey key, long keptBytes) throws IOException {
-    var blocks = new Blocks(key);
+    var blocks = new Blocks(key.secret(), header);
     Hasher hash = Hashing.sha256().newHasher();
     long wholeBytes = BackupFrames.OVERHEAD_BYTES + (long) header.length;
     int rest = (int) (keptBytes % BLOCK_BYTES);
@@ -143,9 +161,7 @@ public final class EncryptedBackup {
         wholeBytes += BackupFrames.OVERHEAD_BYTES + body.length;
       }
       begun =
-          rest == 0
-              ? new byte[0]
-              : blocks.decrypt(keptBytes / BLOCK_BYTES, BackupFrames.read(in)).array();
+          rest == 0 ? new byte[0] : blocks.decrypt(keptBytes / BLOCK_BYTES, BackupFrames.read(in));
     }
     var channel = FileChannel.open(file, StandardOpenOption.APPEND).truncate(wholeBytes);
     var out =
@@ -169,15 +185,14 @@ public final class EncryptedBackup {
     return ByteBuffer.allocate(1 + sum.length).put(END).put(sum).array();
   }
 
-  /** The cipher of this file's blocks. */
-  private final class Blocks {
+  /** The cipher of one file's blocks. */
+  private static final class Blocks {
     private final SecureRandom random = new SecureRandom();
-    private final byte[] plain = new byte[BLOCK_BYTES];
     private final SecretKeySpec key;
     private final Cipher cipher;
 
-    Blocks(DataKey data) throws IOException {
-      key = new SecretKeySpec(Hashing.hmacSha256(data.secret()).hashBytes(header).asBytes(), "AES");
+    Blocks(byte[] secret, byte[] header) {
+      key = new SecretKeySpec(Hashing.hmacSha256(secret).hashBytes(header).asBytes(), "AES");
       try {
         cipher = Cipher.getInstance("AES/GCM/NoPadding");
       } catch (GeneralSecurityException e) {
@@ -195,16 +210,14 @@ public final class EncryptedBackup {
         cipher.doFinal(bytes, 0, length, body, TEXT_OFFSET);
         return body;
       } catch (GeneralSecurityException e) {
-        throw new IllegalStateException("cannot encrypt " + file, e);
+        throw new IllegalStateException("cannot encrypt a block", e);
       }
     }
 
-    /** The result lasts until the next call. */
-    ByteBuffer decrypt(long number, byte[] body) {
+    byte[] decrypt(long number, byte[] body) {
       try {
         prepare(Cipher.DECRYPT_MODE, number, body);
-        return ByteBuffer.wrap(
-            plain, 0, cipher.doFinal(body, TEXT_OFFSET, body.length - TEXT_OFFSET, plain));
+        return cipher.doFinal(body, TEXT_OFFSET, body.length - TEXT_OFFSET);
       } catch (GeneralSecurityException _) {
         throw new FormatException("the backup was changed after it was encrypted");
       }
@@ -272,9 +285,9 @@ public final class EncryptedBackup {
   private static final class Decrypting extends InputStream {
     private final Blocks blocks;
     private final DataInputStream in;
+    private final StepAhead<byte[]> ahead = new StepAhead<>(this::nextBlock);
     private ByteBuffer plain = ByteBuffer.allocate(0);
     private long number;
-    private boolean ended;
 
     Decrypting(Blocks blocks, DataInputStream in) {
       this.blocks = blocks;
@@ -298,20 +311,27 @@ public final class EncryptedBackup {
 
     @Override
     public void close() throws IOException {
+      ahead.close();
       in.close();
     }
 
     private boolean hasMore() throws IOException {
-      if (!plain.hasRemaining() && !ended) {
-        byte[] body = BackupFrames.read(in);
-        ended = !isBlock(body);
-        if (!ended) {
-          plain = blocks.decrypt(number++, body);
-        } else if (in.read() >= 0) {
-          throw new FormatException("the backup goes on after its end");
-        }
+      byte[] next = plain.hasRemaining() ? null : ahead.next();
+      if (next != null) {
+        plain = ByteBuffer.wrap(next);
       }
-      return !ended;
+      return plain.hasRemaining();
+    }
+
+    private byte @Nullable [] nextBlock() throws IOException {
+      byte[] body = BackupFrames.read(in);
+      if (isBlock(body)) {
+        return blocks.decrypt(number++, body);
+      }
+      if (in.read() >= 0) {
+        throw new FormatException("the backup goes on after its end");
+      }
+      return null;
     }
   }
 }

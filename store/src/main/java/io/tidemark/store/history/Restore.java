@@ -116,11 +116,13 @@ public final class Restore {
    *     every row takes
    */
   public void into(RocksEngine engine, TxId position) throws IOException {
-    for (List<Row> rows = nextRows(); rows != null; rows = nextRows()) {
-      engine.load(
-          position.equals(version)
-              ? rows
-              : rows.stream().map(row -> new Row(row.key(), row.value(), position)).toList());
+    try (var frames = new StepAhead<List<Row>>(this::nextRows)) {
+      for (List<Row> rows = frames.next(); rows != null; rows = frames.next()) {
+        engine.load(
+            position.equals(version)
+                ? rows
+                : rows.stream().map(row -> new Row(row.key(), row.value(), position)).toList());
+      }
     }
     engine.raiseRequestFloor(requestFloorMillis);
     engine.finishLoad(position);
