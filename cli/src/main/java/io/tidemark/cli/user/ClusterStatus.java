@@ -45,6 +45,7 @@ record ClusterStatus(
     @Nullable Archive archive,
     DiskStatus disk,
     Map<String, Boolean> volumeEncrypted,
+    List<String> warnings,
     @Nullable TimeStatus time,
     List<Node> nodes,
     List<VersionStatus> applications) {
@@ -177,6 +178,11 @@ record ClusterStatus(
         Archive.of(answers.values(), key),
         DiskStatus.of(answers.values()),
         new TreeMap<>(Maps.transformValues(answers, NodeStatus::getVolumeEncrypted)),
+        answers.values().stream()
+            .flatMap(
+                node -> node.getWarningsList().stream().map(text -> node.getNode() + ": " + text))
+            .sorted()
+            .toList(),
         TimeStatus.of(best, answers.values()),
         best.getReplicasList().stream()
             .map(replica -> node(replica, answers.get(replica.getName()), best))
@@ -215,6 +221,7 @@ record ClusterStatus(
     if (stop != null) {
       lines.addAll(stop.lines());
     }
+    warnings.forEach(warning -> lines.add(List.of("Warning", warning)));
     applications.forEach(version -> lines.add(List.of("Application", version.brief())));
     return Text.table(lines) + System.lineSeparator().repeat(2) + Text.table(rows) + unmetChecks();
   }

@@ -10,6 +10,8 @@ import io.tidemark.server.app.BuiltIn;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.config.ConfigException;
 import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.LastingPlaces;
+import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.NodeFounding;
 import io.tidemark.server.identity.NodeTls;
@@ -64,6 +66,9 @@ public final class Node implements AutoCloseable {
     tls = NodeTls.load(config);
     JarLibrary.check(config.applications());
     folder = openDataFolder(config);
+    for (String warning : LastingPlaces.warnings(config.data(), Logbooks.here())) {
+      LOG.warn("This node runs, though {}", warning);
+    }
     try {
       config.listen().requireFree();
       applications =

@@ -4,6 +4,8 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.server.app.BuiltIn;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.LastingPlaces;
+import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.NodeTls;
 import java.io.IOException;
@@ -32,6 +34,8 @@ public final class StartCheck {
     } finally {
       MoreFiles.deleteRecursively(scratch);
     }
+    LastingPlaces.warnings(config.data(), Logbooks.here())
+        .forEach(warning -> lines.add("Warning: " + warning));
     lines.add("The configuration, certificates and jars of " + config.name() + " are in order");
     return lines;
   }

@@ -17,6 +17,8 @@ import io.tidemark.replica.start.ReadyCheck;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Report;
 import io.tidemark.replica.time.MajorityClock;
+import io.tidemark.server.config.LastingPlaces;
+import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.keys.Volumes;
 import io.tidemark.server.metrics.PendingAge;
@@ -63,6 +65,7 @@ public final class NodeStatuses {
   private final LongSupplier sentBytes;
   private final LongSupplier connections;
   private final boolean isVolumeEncrypted;
+  private final List<String> warnings;
 
   /** Not the process's start: a node that meets damage starts afresh within its process. */
   private final long startNanos = System.nanoTime();
@@ -82,6 +85,7 @@ public final class NodeStatuses {
     this.tally = tally;
     this.sentBytes = sentBytes;
     this.connections = connections;
+    this.warnings = LastingPlaces.warnings(config.get().data(), Logbooks.here());
     this.isVolumeEncrypted = Volumes.isEncrypted(config.get().data());
     this.disk = sample(config.get(), sources);
   }
@@ -117,7 +121,7 @@ public final class NodeStatuses {
     if (caller.readsEverything()) {
       return status;
     }
-    NodeStatus.Builder shown = status.toBuilder();
+    NodeStatus.Builder shown = status.toBuilder().clearWarnings();
     shown.getCountersBuilder().clearTables();
     shown
         .getApplicationsBuilderList()
@@ -170,6 +174,7 @@ public final class NodeStatuses {
             .setClusterId(node.cluster())
             .setSigns(Attestor.signs(replicaStatus))
             .setVolumeEncrypted(isVolumeEncrypted)
+            .addAllWarnings(warnings)
             .setIncarnation(node.incarnation())
             .setRegion(node.self().region())
             .setRole(report.role())
