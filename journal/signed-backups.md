@@ -40,7 +40,20 @@ Our first plan was a note in the cluster's folder alone. That left the documente
 
 ## Cost
 
-It is being measured.
+One node and the command shared 10 cores of an AMD EPYC virtual machine, whose other cores were busy. The state had 3 million keys, and 500 MB as a backup. The builds ran in turn, and times are those of the whole command.
+The new build both signs and [encrypts](keyrings.md).
+
+| Seconds | Before | First version | Before, again | Final version |
+| --- | --- | --- | --- | --- |
+| `backup` | 3.6, 3.1, 3.4 | 4.4, 4.2, 4.0 | 3.8, 3.6, 3.7 | 4.2, 3.5, 3.7 |
+| `backup --check` | 1.3, 1.2, 1.3 | 2.3, 2.4, 2.4 | 1.3, 1.3, 1.4 | 1.6, 1.5, 1.8 |
+| `restore` of the backup | 4.6, 4.8, 5.7 | 5.6, 6.5, 6.6 | 6.4, 5.4, 5.5 | 5.4, 5.4, 5.5 |
+| `restore --archive` | 6.1, 5.6, 6.8 | 4.9, 5.9, 6.1 | 7.9, 6.1, 6.0 | 6.0, 6.2, 5.4 |
+| `export` | 5.7, 5.2, 5.5 | 5.7, 6.5, 5.8 | 6.1, 6.2, 6.1 | 5.7, 6.0, 6.3 |
+
+We had expected AES to cost under a tenth of a second here, and the first version lost a whole one. We then suspected the loading of the signature's classes, which took only 60 ms.
+The final version has the cipher compiled on tiny blocks while the command starts, decrypts and parses on threads of their own, and spares these commands a needless stretching of a password.
+Those were not timed apart. A check is still 0.3 s slower.
 
 ## What is left
 
