@@ -32,6 +32,11 @@ public final class ByteReader {
     return position;
   }
 
+  /** Returns to a position that it has been at. */
+  public void moveTo(int earlier) {
+    position = earlier;
+  }
+
   public int remaining() {
     return end - position;
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.procedure.RecordKey;
+import java.util.Arrays;
 import org.apache.commons.codec.digest.MurmurHash3;
 
 /**
@@ -39,27 +40,30 @@ public final class RequestKeys {
 
   public static byte[] of(String caller, Bytes packedId) {
     byte[] name = caller.getBytes(US_ASCII);
-    return of(name, 0, name.length, packedId.array(), 0, packedId.length());
+    byte[] key = new byte[DATED_CALLER_OFFSET + name.length];
+    int length = put(ByteSlice.of(name), packedId.array(), 0, packedId.length(), key);
+    return length == key.length ? key : Arrays.copyOf(key, length);
   }
 
-  public static byte[] of(
-      byte[] caller, int callerOffset, int callerLength, byte[] id, int idOffset, int idLength) {
+  /**
+   * Writes the key at the start of an array that has room for a dated one, and returns its length.
+   */
+  public static int put(ByteSlice caller, byte[] id, int idOffset, int idLength, byte[] key) {
     long[] hash = MurmurHash3.hash128x64(id, idOffset, idLength, 0);
     long millis = RequestId.packedDateMillis(id, idOffset, idLength);
     if (millis == RequestId.UNDATED) {
-      int slash = PREFIX_BYTES + callerLength;
-      byte[] key = new byte[slash + 1 + HASH_BYTES];
+      int slash = PREFIX_BYTES + caller.length();
       key[0] = Family.UNDATED.code();
-      System.arraycopy(caller, callerOffset, key, PREFIX_BYTES, callerLength);
+      key[1] = 0;
+      Words.append(caller.array(), caller.offset(), key, PREFIX_BYTES, caller.length());
       key[slash] = '/';
       putHash(hash, key, slash + 1);
-      return key;
+      return slash + 1 + HASH_BYTES;
     }
-    byte[] key = new byte[DATED_CALLER_OFFSET + callerLength];
     ByteWriter.LONG.set(key, 0, datedStart(millis));
     putHash(hash, key, PREFIX_BYTES + DATE_BYTES);
-    System.arraycopy(caller, callerOffset, key, DATED_CALLER_OFFSET, callerLength);
-    return key;
+    Words.append(caller.array(), caller.offset(), key, DATED_CALLER_OFFSET, caller.length());
+    return DATED_CALLER_OFFSET + caller.length();
   }
 
   /** Each half lies with its least significant byte first, and of the second only four fit. */

@@ -30,17 +30,15 @@ public final class BatchReader {
     PRESENT
   }
 
-  /** What the open transaction has yet to give. */
-  private enum Next {
-    DATE_ROW,
-    REQUEST_ROW,
-    RESULT_ROW,
-    WRITE,
-    NOTHING
-  }
+  // What the open transaction has yet to give, as bits. The lowest comes first.
+  private static final int DATE_ROW = 1;
+  private static final int REQUEST_ROW = 2;
+  private static final int RESULT_ROW = 4;
+  private static final int WRITES = 8;
+  private static final int NOTHING = 0;
 
   private static final int FAMILIES = Family.values().length;
-  private static final int COUNTERS_BYTES = 2048;
+  private static final int MADE_VALUES_BYTES = 2048;
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MOST_PREFETCHED_BYTES = 512 << 10;
 
@@ -64,7 +62,7 @@ public final class BatchReader {
   private long lastSeqno;
   private long wallMillis;
   private long latestMillis;
-  private Next next = Next.NOTHING;
+  private int owed = NOTHING;
   private boolean hasEnvelope;
   private int appended;
 
@@ -76,10 +74,14 @@ public final class BatchReader {
   private int valueOffset;
   private int valueLength;
 
-  /** Counters' values, widened. It is replaced when full, so that a caller may keep a value. */
-  private byte[] counters = Bytes.EMPTY.array();
+  /**
+   * The values that do not lie in the payload as they are: counters and requests' rows. It is
+   * replaced when full, so that a caller may keep a value.
+   */
+  private ByteWriter madeValues = new ByteWriter(0);
 
-  private int countersUsed;
+  /** Where a counter's prior lies, until somebody asks for it; or else zero. */
+  private int unreadPriorAt;
 
   private long priorTerm;
   private long priorSeqno;
@@ -112,7 +114,7 @@ public final class BatchReader {
     term = batch.term();
     lastSeqno = batch.lastSeqno();
     seqno = lastSeqno;
-    next = Next.NOTHING;
+    owed = NOTHING;
     wallMillis = 0;
     latestMillis = 0;
     isDated = false;
@@ -177,45 +179,29 @@ public final class BatchReader {
       envelope.read(in.getByte(), in, wallMillis);
       latestMillis = Math.max(latestMillis, envelope.millis());
     }
-    next = owesDateRow ? Next.DATE_ROW : firstOwnWrite();
+    owed = WRITES | (owesDateRow ? DATE_ROW : 0);
+    if (hasEnvelope && envelope.hasRequestId()) {
+      owed |= REQUEST_ROW | (envelope.bodyLength() > RequestRow.LONGEST_BODY ? RESULT_ROW : 0);
+    }
     owesDateRow = false;
     return true;
   }
 
-  private Next firstOwnWrite() {
-    return hasEnvelope && envelope.hasRequestId() ? Next.REQUEST_ROW : Next.WRITE;
-  }
-
   /** At the start of a transaction, passes over the rows of its date and its request. */
   public void skipDerivedRows() {
-    next = Next.WRITE;
+    owed &= WRITES;
   }
 
   /** Moves to this transaction's next write, if it has one. */
   public boolean nextWrite() {
-    switch (next) {
-      case DATE_ROW -> {
-        derive(BatchFormat.DATE_KEY.array(), Bytes.ofLong(wallMillis).array(), 0, Long.BYTES);
-        tag = BatchFormat.PUT; // Its prior is not known.
-        next = firstOwnWrite();
-      }
-      case REQUEST_ROW -> {
-        byte[] row = envelope.requestRow(seqno);
-        derive(envelope.requestKey(), row, 0, row.length);
-        next = envelope.bodyLength() > RequestRow.LONGEST_BODY ? Next.RESULT_ROW : Next.WRITE;
-      }
-      case RESULT_ROW -> {
-        derive(RequestKeys.result(seqno), in.array(), envelope.bodyOffset(), envelope.bodyLength());
-        next = Next.WRITE;
-      }
-      case WRITE -> {
-        if (readTag()) {
-          readWrite(readSpace());
-        }
-      }
-      case NOTHING -> {}
+    if (owed != WRITES) {
+      return nextDerivedRow();
     }
-    return next != Next.NOTHING;
+    if (!readTag()) {
+      return false;
+    }
+    readWrite(readSpace());
+    return true;
   }
 
   /**
@@ -223,7 +209,8 @@ public final class BatchReader {
    * of its date and its request, and is far quicker than reading every write.
    */
   public boolean nextWriteIn(Family family) {
-    while (next != Next.NOTHING && readTag()) {
+    skipDerivedRows();
+    while (owed != NOTHING && readTag()) {
       int known = readSpace();
       if (in.array()[spaces.offset(known)] == family.code()) {
         readWrite(known);
@@ -326,10 +313,12 @@ public final class BatchReader {
 
   /** This and the next three describe a {@link Prior#PRESENT} prior. */
   public long priorTerm() {
+    readCounterPrior();
     return priorTerm;
   }
 
   public long priorSeqno() {
+    readCounterPrior();
     return priorSeqno;
   }
 
@@ -339,6 +328,7 @@ public final class BatchReader {
 
   public void copyPriorValue(byte[] target, int offset) {
     if (isCounter()) {
+      readCounterPrior();
       ByteWriter.LONG.set(target, offset, priorCounter);
     } else {
       byte[] payload = in.array();
@@ -351,8 +341,7 @@ public final class BatchReader {
   }
 
   private void skipWrites() {
-    while (next != Next.NOTHING) {
-      next = Next.WRITE;
+    for (skipDerivedRows(); owed != NOTHING; ) {
       var _ = nextWrite();
     }
   }
@@ -361,27 +350,54 @@ public final class BatchReader {
     return (tag & BatchFormat.KIND_MASK) == BatchFormat.COUNTER;
   }
 
-  private void derive(byte[] rowKey, byte[] array, int offset, int length) {
-    tag = BatchFormat.PUT | BatchFormat.PRIOR_ABSENT;
-    keyLength = 0;
-    appendToKey(rowKey, 0, rowKey.length);
-    if (indexOfDerived[rowKey[0]] == 0) {
-      indexOfDerived[rowKey[0]] = ++indexes;
+  private boolean nextDerivedRow() {
+    int row = Integer.lowestOneBit(owed);
+    owed -= row;
+    switch (row) {
+      case DATE_ROW -> {
+        setKey(BatchFormat.DATE_KEY.array());
+        widen(wallMillis);
+      }
+      case REQUEST_ROW -> {
+        keyLength = envelope.putRequestKey(withRoom(key, envelope.longestRequestKey()));
+        envelope.appendRequestRow(seqno, beginMadeValue());
+        valueLength = madeValues.size() - valueOffset;
+      }
+      case RESULT_ROW -> {
+        setKey(RequestKeys.result(seqno));
+        valueArray = in.array();
+        valueOffset = envelope.bodyOffset();
+        valueLength = envelope.bodyLength();
+      }
+      default -> {
+        return false;
+      }
     }
-    space = indexOfDerived[rowKey[0]] - 1;
-    valueArray = array;
-    valueOffset = offset;
-    valueLength = length;
+    // The date's prior is not known.
+    tag = BatchFormat.PUT | (row == DATE_ROW ? 0 : BatchFormat.PRIOR_ABSENT);
+    if (indexOfDerived[key[0]] == 0) {
+      indexOfDerived[key[0]] = ++indexes;
+    }
+    space = indexOfDerived[key[0]] - 1;
+    return true;
+  }
+
+  private void setKey(byte[] whole) {
+    keyLength = whole.length;
+    System.arraycopy(whole, 0, key, 0, keyLength);
   }
 
   /** Says whether a write follows, and not the transaction's end. */
   private boolean readTag() {
     tag = in.getByte();
-    if (tag != BatchFormat.END && (tag & BatchFormat.KIND_MASK) == 0) {
+    if ((tag & BatchFormat.KIND_MASK) != 0) {
+      return true;
+    }
+    if (tag != BatchFormat.END) {
       throw new FormatException("a write has the unknown tag " + tag);
     }
-    next = tag == BatchFormat.END ? Next.NOTHING : Next.WRITE;
-    return tag != BatchFormat.END;
+    owed = NOTHING;
+    return false;
   }
 
   /** Passes over what {@link #readWrite} would read, and notes only the names that it adds. */
@@ -407,45 +423,70 @@ public final class BatchReader {
 
   private void readWrite(int knownSpace) {
     space = indexOfSpace[knownSpace];
-    keyLength = 0;
-    appendToKey(in.array(), spaces.offset(knownSpace), spaces.length(knownSpace));
-    readKey();
-    long counter = isCounter() ? in.getSigned() : 0;
+    readKey(knownSpace);
+    boolean hasPrior = (tag & BatchFormat.PRIOR_MASK) == BatchFormat.PRIOR_PATCH;
     if (isCounter()) {
-      widen(counter);
+      widen(in.getSigned());
+      unreadPriorAt = in.position();
+      in.skipNumbers(hasPrior ? 3 : 0);
     } else {
-      valueArray = in.array();
-      valueLength = isDelete() ? 0 : in.getLength();
-      valueOffset = in.skip(valueLength);
+      readValue(hasPrior);
     }
-    if (prior() == Prior.PRESENT) {
+  }
+
+  private void readValue(boolean hasPrior) {
+    valueArray = in.array();
+    valueLength = isDelete() ? 0 : in.getLength();
+    valueOffset = in.skip(valueLength);
+    unreadPriorAt = 0;
+    if (hasPrior) {
       priorTerm = term - in.getNumber();
       priorSeqno = seqno - in.getNumber();
-      if (isCounter()) {
-        priorCounter = counter - in.getSigned();
-      } else {
-        priorHead = in.getInt(valueLength);
-        priorTail = in.getInt(valueLength - priorHead);
-        priorMiddleLength = in.getLength();
-        priorMiddleOffset = in.skip(priorMiddleLength);
-      }
+      priorHead = in.getInt(valueLength);
+      priorTail = in.getInt(valueLength - priorHead);
+      priorMiddleLength = in.getLength();
+      priorMiddleOffset = in.skip(priorMiddleLength);
+    }
+  }
+
+  /** Most readers want no prior, so that of a counter is decoded only on demand. */
+  private void readCounterPrior() {
+    if (unreadPriorAt != 0) {
+      int end = in.position();
+      in.moveTo(unreadPriorAt);
+      priorTerm = term - in.getNumber();
+      priorSeqno = seqno - in.getNumber();
+      priorCounter = (long) ByteWriter.LONG.get(valueArray, valueOffset) - in.getSigned();
+      in.moveTo(end);
+      unreadPriorAt = 0;
     }
   }
 
   private void widen(long counter) {
-    if (countersUsed == counters.length) {
-      counters = new byte[COUNTERS_BYTES];
-      countersUsed = 0;
-    }
-    ByteWriter.LONG.set(counters, countersUsed, counter);
-    valueArray = counters;
-    valueOffset = countersUsed;
+    beginMadeValue().putLong(counter);
     valueLength = Long.BYTES;
-    countersUsed += Long.BYTES;
+  }
+
+  private ByteWriter beginMadeValue() {
+    ByteWriter values = madeValues;
+    if (values.array().length - values.size() < 2 * RequestRow.LONGEST_BODY) {
+      values = new ByteWriter(MADE_VALUES_BYTES);
+      madeValues = values;
+    }
+    valueArray = values.array();
+    valueOffset = values.size();
+    return values;
   }
 
   /** Returns the write's place among {@link #spaces}. */
   private int readSpace() {
+    int inTag = tag >>> BatchFormat.TABLE_SHIFT;
+    return inTag < Math.min(spaces.count(), BatchFormat.LONG_TABLE) && !isFirstVersion
+        ? inTag
+        : readSpaceAfterTag();
+  }
+
+  private int readSpaceAfterTag() {
     long code = isFirstVersion ? in.getNumber() : tag >>> BatchFormat.TABLE_SHIFT;
     if (code == BatchFormat.LONG_TABLE && !isFirstVersion) {
       code += in.getNumber();
@@ -462,20 +503,32 @@ public final class BatchReader {
     return known;
   }
 
-  private void readKey() {
-    long part = isFirstVersion ? 2L * in.getLength() : in.getNumber();
+  /** This is a third of all decoding, so it keeps the key and its length out of the fields. */
+  private void readKey(int knownSpace) {
+    ByteReader bytes = in;
+    byte[] payload = bytes.array();
+    int end = spaces.length(knownSpace);
+    byte[] into = withRoom(key, end);
+    Words.append(payload, spaces.offset(knownSpace), into, 0, end);
+    long part = isFirstVersion ? 2L * bytes.getLength() : bytes.getNumber();
     for (int parts = 0; (part & 1) == 1 && parts < BatchFormat.NAMES_IN_KEY; parts++) {
-      int name = names.resolve(part >>> 1, in);
-      appendToKey(in.array(), names.offset(name), names.length(name));
-      key[keyLength++] = '/';
-      part = in.getNumber();
+      int name = names.resolve(part >>> 1, bytes);
+      int length = names.length(name);
+      into = withRoom(into, end + length);
+      Words.append(payload, names.offset(name), into, end, length);
+      end += length;
+      into[end++] = '/';
+      part = bytes.getNumber();
     }
-    int length = restOfKey(part);
-    appendToKey(in.array(), in.skip(length), length);
+    int rest = restOfKey(part);
+    into = withRoom(into, end + rest);
+    Words.append(payload, bytes.skip(rest), into, end, rest);
+    end += rest;
     if ((tag & BatchFormat.PRIOR_MASK) == BatchFormat.STAMPED) {
-      Stamp.put(key, keyLength, seqno, appended++);
-      keyLength += Stamp.BYTES;
+      Stamp.put(into, end, seqno, appended++);
+      end += Stamp.BYTES;
     }
+    keyLength = end;
   }
 
   /** How many bytes a key has after its names, by the number that follows those. */
@@ -486,13 +539,13 @@ public final class BatchReader {
     return (int) (part >>> 1);
   }
 
-  /** Leaves room for a slash or a stamp after what it appends. */
-  private void appendToKey(byte[] source, int offset, int length) {
-    if (keyLength + length + Stamp.BYTES > key.length) {
-      key = Arrays.copyOf(key, keyLength + length + Stamp.BYTES);
+  /** The key's array, grown if it lacks room for a slash or a stamp after so many bytes. */
+  private byte[] withRoom(byte[] present, int length) {
+    if (length + Stamp.BYTES <= present.length) {
+      return present;
     }
-    Words.append(source, offset, key, keyLength, length);
-    keyLength += length;
+    key = Arrays.copyOf(present, length + Stamp.BYTES);
+    return key;
   }
 
   private static void requireSpace(byte[] payload, int offset, int length) {

@@ -7,6 +7,8 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.RequestKeys;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 /** Where the fields of one transaction's envelope lie in a payload. It copies only when asked. */
 final class EnvelopeReader {
   private final Slices names;
+  private final ByteSlice slice = new ByteSlice();
   private byte[] payload = Bytes.EMPTY.array();
   private Verdict verdict = Verdict.RETURNED;
   private long millis;
@@ -56,13 +59,23 @@ final class EnvelopeReader {
     return idLength > 0;
   }
 
-  byte[] requestKey() {
-    return RequestKeys.of(
-        payload, names.offset(caller), names.length(caller), payload, idOffset, idLength);
+  int longestRequestKey() {
+    return RequestKeys.DATED_CALLER_OFFSET + names.length(caller);
   }
 
-  byte[] requestRow(long seqno) {
-    return RequestRow.encode(role, fingerprint, verdict, payload, bodyOffset, bodyLength, seqno);
+  /** Writes the request's key at the start of an array, and returns its length. */
+  int putRequestKey(byte[] key) {
+    return RequestKeys.put(
+        slice.set(payload, names.offset(caller), names.length(caller)),
+        payload,
+        idOffset,
+        idLength,
+        key);
+  }
+
+  void appendRequestRow(long seqno, ByteWriter out) {
+    RequestRow.encode(
+        role, fingerprint, verdict, slice.set(payload, bodyOffset, bodyLength), seqno, out);
   }
 
   Verdict verdict() {

@@ -28,18 +28,22 @@ public final class Slices {
 
   /** Checks an index that was read. If it is the next unused one, reads the bytes that it adds. */
   public int resolve(long index, ByteReader in) {
-    if (index < 0 || index > count) {
-      throw new FormatException("a batch uses a table or a name before it spells it out");
-    }
-    if (index == count) {
-      if (count == offsets.length) {
-        offsets = Arrays.copyOf(offsets, 2 * count);
-        lengths = Arrays.copyOf(lengths, 2 * count);
-      }
-      lengths[count] = in.getLength();
-      offsets[count] = in.skip(lengths[count]);
-      count++;
+    if (index < 0 || index >= count) {
+      add(index, in);
     }
     return (int) index;
+  }
+
+  private void add(long index, ByteReader in) {
+    if (index != count) {
+      throw new FormatException("a batch uses a table or a name before it spells it out");
+    }
+    if (count == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * count);
+      lengths = Arrays.copyOf(lengths, 2 * count);
+    }
+    lengths[count] = in.getLength();
+    offsets[count] = in.skip(lengths[count]);
+    count++;
   }
 }
