@@ -47,7 +47,7 @@
         </excludes>
       </unpackOptions>
     </dependencySet>
-    <!-- LZ4 only reads the logs of release 0.1.0, and does so in Java. -->
+    <!-- LZ4 and xxHash are used only in their plain Java forms. -->
     <dependencySet>
       <useProjectArtifact>false</useProjectArtifact>
       <includes>

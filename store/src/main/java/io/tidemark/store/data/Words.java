@@ -1,5 +1,7 @@
 package io.tidemark.store.data;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -8,6 +10,8 @@ import java.nio.ByteOrder;
 public final class Words {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfLong NATIVE_WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x01010101_01010101L;
 
   private static final int SHORT_BYTES = 4 * Long.BYTES;
@@ -47,6 +51,18 @@ public final class Words {
       WORD.set(target, to + 3 * Long.BYTES, fourth);
     } else {
       System.arraycopy(source, from, target, to, length);
+    }
+  }
+
+  /** The same from memory outside the heap, of which it may read up to 32 bytes too many. */
+  public static void append(MemorySegment source, long from, byte[] target, int to, int length) {
+    if (length >= 0 && length <= SHORT_BYTES && to <= target.length - SHORT_BYTES) {
+      WORD.set(target, to, source.get(NATIVE_WORD, from));
+      WORD.set(target, to + Long.BYTES, source.get(NATIVE_WORD, from + Long.BYTES));
+      WORD.set(target, to + 2 * Long.BYTES, source.get(NATIVE_WORD, from + 2 * Long.BYTES));
+      WORD.set(target, to + 3 * Long.BYTES, source.get(NATIVE_WORD, from + 3 * Long.BYTES));
+    } else {
+      MemorySegment.copy(source, ValueLayout.JAVA_BYTE, from, target, to, length);
     }
   }
 

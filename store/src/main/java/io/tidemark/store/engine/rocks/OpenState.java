@@ -14,7 +14,6 @@ import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.buffer.Layer;
-import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
 import io.tidemark.store.engine.rocks.cache.LargeValueCache;
@@ -37,7 +36,6 @@ import io.tidemark.store.engine.rocks.requests.FamilyFilter;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.requests.RememberedFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
-import io.tidemark.store.engine.rocks.undo.RowHistory;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import io.tidemark.store.engine.rocks.undo.UndoSpill;
 import io.tidemark.store.engine.rocks.upkeep.DeadBytes;
@@ -55,7 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class OpenState implements AutoCloseable {
   private static final long MOST_SURVEYED_BYTES = 8L << 30;
 
-  /** Larger pieces leave the processor's cache, and smaller ones make more layers. */
+  /** Larger pieces take a buffer further past its limit, and smaller ones make more layers. */
   private static final long MOST_PIECE_BYTES = 16 << 20;
 
   /** Left free beyond what the write buffers will take. */
@@ -121,7 +119,7 @@ final class OpenState implements AutoCloseable {
     scrubber = new Scrubber(database, record.files(), clock);
     scrubber.noteMissingFiles();
     diskUse = new DiskUse(database, record.files(), clock);
-    drain = new Drain(hot, large, frontiers, new DeadBytes(database), record);
+    drain = new Drain(frontiers, new DeadBytes(database), record);
     states =
         new ReadStates(
             database,
@@ -219,37 +217,19 @@ final class OpenState implements AutoCloseable {
       }
     }
     record.expect(fresh);
-    try {
-      applyPieces(Drain.split(fresh, pieceBytes));
-    } finally {
-      drain.forgetAhead();
-    }
-    seeHorizon();
-  }
-
-  private void applyPieces(List<List<TxBatch>> pieces) {
-    for (int i = 0; i < pieces.size(); i++) {
-      List<TxBatch> piece = pieces.get(i);
+    for (List<TxBatch> piece : Drain.split(fresh, pieceBytes)) {
       for (int done = 0; done < piece.size(); ) {
         requireReserve();
-        List<TxBatch> taken = drain.take(piece.subList(done, piece.size()), 4 * pieceBytes);
-        done += taken.size();
-        // Batches that swell need all the memory for one piece.
-        if (taken.size() == piece.size() && i + 1 < pieces.size()) {
-          drain.decodeAhead(pieces.get(i + 1), 4 * pieceBytes);
-        }
-        applyPiece(taken);
+        done += applyPiece(piece.subList(done, piece.size()));
       }
     }
+    seeHorizon();
   }
 
   /** Writes rows as they are, with no undo records. Nobody may read until it is reopened. */
   void load(List<Row> rows) {
     upkeep.awaitRoom();
-    Layer.Builder layer = new Layer.Builder(flusher.withRoom());
-    drain.load(rows, layer);
-    states.reclaimed(layer.build(position().seqno(), clock.millis()), 0);
-    drain.release();
+    states.reclaimed(drain.load(rows, flusher.withRoom(), clock.millis()), 0);
   }
 
   /** Gives up the history that is past its limits, and what the horizon has let go. */
@@ -370,38 +350,35 @@ final class OpenState implements AutoCloseable {
     }
   }
 
-  private void applyPiece(List<TxBatch> piece) {
+  /** Applies the first of some batches, and returns how many. */
+  private int applyPiece(List<TxBatch> batches) {
     if (spillFailed) {
       UndoRun.dropBlocksAfter(position(), database);
       spillFailed = false;
     }
-    TxId last = piece.getLast().last();
-    WriteBuffer buffer = flusher.withRoom();
+    Drain.Piece piece = drain.write(batches, flusher.withRoom(), 4 * pieceBytes);
     ReadState before = states.retain();
     try {
-      if (drain.readPriors(before, 2 * pieceBytes)) {
-        Layer.Builder layer = new Layer.Builder(buffer);
-        RowHistory history = new RowHistory();
-        drain.store(last, layer, history);
-        publish(layer, history.finish(last, clock.millis()));
+      if (piece.readPriors(before, 2 * pieceBytes)) {
+        publish(piece.layer(), piece.youngRun(clock.millis()));
       } else {
-        applySpilling(last, before);
+        // A flush writes all of a buffer's history or none, so the piece moves to a new buffer.
+        piece = drain.write(piece.batches(), flusher.withRoom(), Integer.MAX_VALUE);
+        spill(piece, before);
       }
     } finally {
       before.release();
-      drain.release();
     }
+    return piece.batches().size();
   }
 
-  /** Applies a piece whose history is too large for the write buffer. */
-  private void applySpilling(TxId last, ReadState before) {
-    // A flush makes one run of its buffer's young ones, so none of them may precede this run.
-    flusher.hurry();
-    Layer.Builder layer = new Layer.Builder(flusher.withRoom());
+  /** Publishes a piece whose history is too large for the write buffer. */
+  private void spill(Drain.Piece piece, ReadState before) {
+    TxId last = piece.last();
     try (UndoSpill undo = new UndoSpill(database, last, Math.max(historyBytes, 2 * pieceBytes))) {
-      drain.spill(before, undo);
+      piece.spill(before, undo);
       UndoRun run = undo.finish(clock.millis());
-      drain.store(last, layer, Layer.HistoryWriter.NONE);
+      Layer.Builder layer = piece.layer();
       run.put(layer);
       if (undo.isPartial()) {
         retention.giveUpBefore(last);

@@ -8,6 +8,7 @@
  * <ol>
  *   <li>{@code db}: RocksDB itself;
  *   <li>{@code owner}, {@code recordformat} and {@code recordfile}: the record's own files;
+ *   <li>{@code table}: writing its table files;
  *   <li>{@code buffer}: writes that are not flushed yet, which {@code Drain} makes of batches;
  *   <li>{@code cache}, {@code requests}, {@code record} and {@code undo}: small values, request
  *       IDs, appended rows and history;

@@ -266,8 +266,8 @@ class RocksEngineTest {
     assertFails(EngineException.Kind.DAMAGED, () -> RocksEngine.positionOf(files));
 
     rig.restart();
-    // Small keys are surveyed after a start, which may meet the damage before any read does.
-    assertThat(rig.engine.damage().isEmpty() || family == Family.SMALL).isTrue();
+    // A start surveys the keys of the other two layouts, and may meet the damage before a read.
+    assertThat(rig.engine.damage().isEmpty() || family != Family.LARGE).isTrue();
     assertFails(EngineException.Kind.DAMAGED, () -> rig.read(version, space, "a"));
     assertThat(rig.engine.damage()).isPresent();
   }

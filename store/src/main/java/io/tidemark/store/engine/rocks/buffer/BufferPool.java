@@ -19,14 +19,14 @@ public final class BufferPool implements AutoCloseable {
   }
 
   /** An empty buffer, which calls {@code unused} once its last holder has let go. */
-  public synchronized WriteBuffer take(Consumer<WriteBuffer> unused) {
+  public synchronized WriteBuffer take(int expectedRows, Consumer<WriteBuffer> unused) {
     // A buffer's last layer takes it past its limit.
     RowMemory memory = spare;
     if (memory == null) {
       memory = new RowMemory(bufferBytes + bufferBytes / 2);
     }
     spare = null;
-    WriteBuffer buffer = new WriteBuffer(memory, bufferBytes, unused);
+    WriteBuffer buffer = new WriteBuffer(memory, bufferBytes, expectedRows, unused);
     inUse.add(buffer);
     return buffer;
   }

@@ -1,133 +1,232 @@
 package io.tidemark.store.engine.rocks.buffer;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.data.Words;
 import io.tidemark.store.engine.Refusals;
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Reads the rows of a write buffer, one at a time. A row is all that one drain did to one key.
- *
- * <pre>
- * row = key's length (2), value's length or -1 for a delete (4), history's length (4),
- *       key, {@link StoredValue}, history
- * </pre>
- *
- * <p>The history is the states that the drain replaced, as the package {@code undo} encodes them.
+ * Reads the rows of a write buffer, which {@link RowFormat} describes. It is on one state of one
+ * row at a time. A row's <em>newest</em> state is the last that the reader's layer has: the drain
+ * may since have added more.
  */
 public class BufferedRow {
-  static final int HEADER_BYTES = 10;
-
-  private static final int VALUE_LENGTH_AT = 2;
-  private static final int HISTORY_LENGTH_AT = 6;
-  private static final VarHandle CHAR =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.nativeOrder());
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+  private static final boolean IS_BIG_ENDIAN = ByteOrder.nativeOrder().equals(ByteOrder.BIG_ENDIAN);
+  private static final long[] NO_HEADS = {};
 
   private final MemorySegment memory;
-  private byte[] array = new byte[64];
-  private int address;
+  private final long lastSeqno;
+  private byte[] key = new byte[32];
   private int keyLength;
+  private long row;
+
+  /** The chunk that has the present state, and the state's index in it. */
+  private long head;
+
+  private int index;
+  private long state;
+  private long newestState;
+
+  // The present state.
+  private long seqno;
+  private long term;
+  private long valueWord;
   private int valueLength;
-  private int historyLength;
-  private boolean isDelete;
 
-  BufferedRow(MemorySegment memory) {
+  /** The chunks that {@link #toNewer} will come to, the next one last. */
+  private long[] newerHeads = NO_HEADS;
+
+  private int newerCount;
+
+  BufferedRow(MemorySegment memory, long lastSeqno) {
     this.memory = memory;
+    this.lastSeqno = lastSeqno;
   }
 
-  static void putHeader(byte[] block, int at, int keyLength, int valueLength, int historyLength) {
-    CHAR.set(block, at, (char) keyLength);
-    INT.set(block, at + VALUE_LENGTH_AT, valueLength);
-    INT.set(block, at + HISTORY_LENGTH_AT, historyLength);
-  }
-
-  static int keyLengthAt(MemorySegment memory, long offset) {
-    return memory.get(JAVA_CHAR_UNALIGNED, offset);
-  }
-
-  /** Moves to a row, and copies its key into {@link #array}, or else all of it but the header. */
-  final void load(int rowAddress, boolean whole) {
-    address = rowAddress;
-    long offset = rowAddress;
+  /** Moves to a row, and copies its key into {@link #array}. It is on no state yet. */
+  final void loadKey(int address) {
+    row = address;
     try {
-      keyLength = keyLengthAt(memory, offset);
-      int stored = memory.get(JAVA_INT_UNALIGNED, offset + VALUE_LENGTH_AT);
-      isDelete = stored == TableWrites.DELETED;
-      valueLength = Math.max(stored, 0);
-      historyLength = memory.get(JAVA_INT_UNALIGNED, offset + HISTORY_LENGTH_AT);
-      int length = whole ? sizeBytes() : keyLength;
-      if (array.length < length) {
-        array = new byte[length + length / 8];
-      }
-      MemorySegment.copy(memory, JAVA_BYTE, offset + HEADER_BYTES, array, 0, length);
+      keyLength = RowFormat.keyLength(memory, row);
     } catch (IllegalStateException freed) {
       throw Refusals.closed();
     }
+    if (key.length < keyLength) {
+      key = new byte[2 * keyLength];
+    }
+    copy(row + RowFormat.KEY_AT, key, 0, keyLength);
   }
 
-  /** Begins with the key. In the rows that a flush is shown, the value and the history follow. */
+  /** Moves to the newest state of the row whose key was loaded. */
+  final void loadNewest() {
+    try {
+      toLastOf(RowFormat.acquireHead(memory, row));
+    } catch (IllegalStateException freed) {
+      throw Refusals.closed();
+    }
+    boolean _ = goBackTo(lastSeqno);
+    newestState = state;
+  }
+
+  /**
+   * Moves back to the state that held at a sequence number. If the row begins later, it stops on
+   * the oldest and says no.
+   */
+  public final boolean goBackTo(long wanted) {
+    while (seqno > wanted) {
+      if (RowFormat.seqno(word(row + RowFormat.stateOffset(head, 0))) > wanted) {
+        toIndex(0);
+      }
+      if (!toOlder()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Moves to the state before this one, if there is any. */
+  public final boolean toOlder() {
+    if (index > 0) {
+      toIndex(index - 1);
+      return true;
+    }
+    long older = olderHead();
+    if (older != 0) {
+      toLastOf(older);
+    }
+    return older != 0;
+  }
+
+  /** Moves from the newest state to the oldest, from which {@link #toNewer} leads back. */
+  public final void toOldest() {
+    newerCount = 0;
+    for (long older = olderHead(); older != 0; older = olderHead()) {
+      if (newerCount == newerHeads.length) {
+        newerHeads = Arrays.copyOf(newerHeads, 2 * newerCount + 8);
+      }
+      newerHeads[newerCount++] = head;
+      head = older;
+    }
+    toIndex(0);
+  }
+
+  public final void toNewer() {
+    if (index + 1 < RowFormat.count(head)) {
+      toIndex(index + 1);
+    } else {
+      head = newerHeads[--newerCount];
+      toIndex(0);
+    }
+  }
+
+  public final boolean isNewest() {
+    return state == newestState;
+  }
+
+  /** Begins with the key. */
   public final byte[] array() {
-    return array;
+    return key;
   }
 
   public final int keyLength() {
     return keyLength;
   }
 
-  /** Zero for a delete. */
+  public final int compareKey(byte[] other) {
+    return Arrays.compareUnsigned(key, 0, keyLength, other, 0, other.length);
+  }
+
+  public final byte[] copyKey() {
+    return Arrays.copyOf(key, keyLength);
+  }
+
+  public final long seqno() {
+    return seqno;
+  }
+
+  public final long term() {
+    return term;
+  }
+
+  public final boolean isDelete() {
+    return valueLength() == RowFormat.DELETED;
+  }
+
+  /** The length of the user's bytes, in a state that is no delete. */
   public final int valueLength() {
     return valueLength;
   }
 
-  public final int historyLength() {
-    return historyLength;
-  }
-
+  /** About what the key and this state take in a file. */
   public final int sizeBytes() {
-    return keyLength + valueLength + historyLength;
+    return keyLength + Long.BYTES + valueLength();
   }
 
-  public final boolean isDelete() {
-    return isDelete;
+  /** Appends the user's bytes of a state that is no delete. */
+  public final void appendValue(ByteWriter out) {
+    if (valueLength == Long.BYTES) {
+      out.putLong(IS_BIG_ENDIAN ? valueWord : Long.reverseBytes(valueWord));
+    } else {
+      int at = out.skip(valueLength);
+      copy(row + (valueWord >> Integer.SIZE), out.array(), at, valueLength);
+    }
   }
 
-  public final int compareKey(byte[] key) {
-    return Arrays.compareUnsigned(array, 0, keyLength, key, 0, key.length);
+  /** Appends a state that is no delete as a {@link StoredValue}. */
+  public final void appendStored(ByteWriter out) {
+    appendValue(out.putNumber(term()).putNumber(seqno()));
   }
 
-  final boolean hasKeyOf(BufferedRow other) {
-    return Arrays.equals(array, 0, keyLength, other.array, 0, other.keyLength);
+  public final byte[] copyStored() {
+    var stored = new ByteWriter(3 * Long.BYTES + valueLength());
+    appendStored(stored);
+    return stored.toArray();
   }
 
-  public final byte[] copyKey() {
-    return Arrays.copyOf(array, keyLength);
+  /** A copy of a state that is no delete. */
+  public final Versioned copyState() {
+    var value = new ByteWriter(valueLength());
+    appendValue(value);
+    return new Versioned(term(), seqno(), value.array());
   }
 
-  public final byte[] copyValue() {
-    return copy(keyLength, valueLength);
+  private long olderHead() {
+    return word(row + RowFormat.chunkOffset(head));
   }
 
-  /** Up to {@code most} bytes of the history, from an offset in it. */
-  public final byte[] copyHistory(int from, int most) {
-    return copy(keyLength + valueLength + from, Math.min(most, historyLength - from));
+  private void toLastOf(long chunkHead) {
+    head = chunkHead;
+    toIndex(RowFormat.count(chunkHead) - 1);
   }
 
-  private byte[] copy(int from, int length) {
-    byte[] copy = new byte[length];
-    long offset = (long) address + HEADER_BYTES + from;
+  private void toIndex(int newIndex) {
+    index = newIndex;
+    state = row + RowFormat.stateOffset(head, newIndex);
+    long first = word(state);
+    seqno = RowFormat.seqno(first);
+    term = word(state + RowFormat.TERM_AT);
+    valueWord = word(state + RowFormat.VALUE_AT);
+    valueLength = first >= 0 ? Long.BYTES : (int) valueWord;
+  }
+
+  private long word(long address) {
     try {
-      MemorySegment.copy(memory, JAVA_BYTE, offset, copy, 0, length);
+      return memory.get(JAVA_LONG_UNALIGNED, address);
     } catch (IllegalStateException freed) {
       throw Refusals.closed();
     }
-    return copy;
+  }
+
+  private void copy(long address, byte[] target, int at, int length) {
+    try {
+      Words.append(memory, address, target, at, length);
+    } catch (IllegalStateException freed) {
+      throw Refusals.closed();
+    }
   }
 }

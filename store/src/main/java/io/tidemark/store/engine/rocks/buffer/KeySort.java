@@ -14,7 +14,7 @@ import java.util.Arrays;
  */
 final class KeySort {
   /** How far {@link #advance} goes at least. */
-  static final int STEP_ROWS = 64;
+  static final int STEP_ROWS = Prefetch.MOST_ROWS;
 
   private static final ValueLayout.OfLong WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
@@ -25,18 +25,28 @@ final class KeySort {
   /** So few keys are sorted by comparing them. */
   private static final int FEW_KEYS = 8;
 
+  private static final int SAMPLED_KEYS = 4096;
+  private static final int ALL_BYTES = Integer.MAX_VALUE;
+
   private final MemorySegment memory;
-  private final Prefetch prefetcher;
+  private final Prefetch prefetcher = new Prefetch();
   private final int[] rows;
   private final int[] unsorted;
   private final long[] packed;
 
-  /** For each word of the present round, the bits that it packs. */
+  /** For each word of the present round, the bits in which the keys that were read differ. */
+  private final long[] differences = new long[WORDS];
+
+  /** Those of them that the round packs. */
   private final long[] masks = new long[WORDS];
 
   private final Round first;
   private int shortest;
   private int longest;
+  private int lengthBits;
+
+  /** Whether a key has shown a difference or a length that the masks do not allow for. */
+  private boolean isPlanStale;
 
   /**
    * What a round leaves to do.
@@ -52,7 +62,6 @@ final class KeySort {
   /** Puts rows whose keys share their first {@code known} bytes nearly in order, in place. */
   KeySort(MemorySegment memory, int[] rows, int known) {
     this.memory = memory;
-    this.prefetcher = new Prefetch(memory);
     this.rows = rows;
     this.unsorted = new int[rows.length];
     this.packed = new long[rows.length];
@@ -72,7 +81,7 @@ final class KeySort {
       return rows.length;
     }
     int to = Math.min(from + STEP_ROWS, rows.length);
-    prefetcher.touch(rows, from, to, BufferedRow.HEADER_BYTES);
+    prefetcher.touch(memory, rows, from, to, RowFormat.KEY_AT);
     return sortTies(from, to, rows.length, first);
   }
 
@@ -101,18 +110,43 @@ final class KeySort {
       insertEach(from, to, known);
       return Round.LAST;
     }
-    Arrays.fill(masks, 0);
+    Arrays.fill(differences, 0);
     shortest = Integer.MAX_VALUE;
     longest = 0;
-    for (int step = from; step < to; step += STEP_ROWS) {
-      findDifferences(rows[from], step, prefetchStep(step, to), known);
+    // A sample nearly always shows every difference, which spares the others a second reading.
+    int stride = Math.max(1, (to - from) / SAMPLED_KEYS);
+    for (int i = from; i < to; i += stride) {
+      pack(rows[from], i, i + 1, known);
     }
     int indexBits = bitsOf(to - from);
+    int shared;
+    do {
+      shared = plan(known, Long.SIZE - 1 - indexBits);
+      isPlanStale = false;
+      for (int step = from; step < to; step += STEP_ROWS) {
+        pack(rows[from], step, prefetchStep(step, to), known);
+      }
+    } while (isPlanStale);
+    for (int i = from; i < to; i++) {
+      packed[i] = packed[i] << indexBits | (i - from);
+    }
+    Arrays.sort(packed, from, to);
+    reorder(from, to, indexBits);
+    return shared == ALL_BYTES ? Round.LAST : new Round(indexBits, shared);
+  }
+
+  /**
+   * Chooses which of the differences to pack, and returns how many bytes keys then share if they
+   * tie.
+   */
+  private int plan(int known, int mostBits) {
     int shared = known + WORDS * Long.BYTES;
-    int freeBits = Long.SIZE - 1 - indexBits;
+    int freeBits = mostBits;
     for (int word = 0; word < WORDS; word++) {
       // The last differences that do not fit are left to the next round.
-      for (; Long.bitCount(masks[word]) > freeBits; masks[word] &= masks[word] - 1) {
+      for (masks[word] = differences[word];
+          Long.bitCount(masks[word]) > freeBits;
+          masks[word] &= masks[word] - 1) {
         int last = Long.numberOfLeadingZeros(Long.lowestOneBit(masks[word]));
         shared = Math.min(shared, known + word * Long.BYTES + last / Byte.SIZE);
       }
@@ -120,27 +154,22 @@ final class KeySort {
     }
     // Of two keys that are equal but for the padding, the shorter comes first.
     boolean isLast = shared >= longest && bitsOf(longest - shortest) <= freeBits;
-    int lengthBits = isLast ? bitsOf(longest - shortest) : 0;
-    for (int step = from; step < to; step += STEP_ROWS) {
-      pack(step, prefetchStep(step, to), known, lengthBits);
-    }
-    for (int i = from; i < to; i++) {
-      packed[i] = packed[i] << indexBits | (i - from);
-    }
-    Arrays.sort(packed, from, to);
-    reorder(from, to, indexBits);
-    return isLast ? Round.LAST : new Round(indexBits, shared);
+    lengthBits = isLast ? bitsOf(longest - shortest) : 0;
+    return isLast ? ALL_BYTES : shared;
   }
 
   /** Fetches the keys of a step's rows, and returns where the step ends. */
   private int prefetchStep(int from, int limit) {
     int to = Math.min(from + STEP_ROWS, limit);
-    prefetcher.touch(rows, from, to, BufferedRow.HEADER_BYTES + WORDS * Long.BYTES);
+    prefetcher.touch(memory, rows, from, to, RowFormat.KEY_AT + WORDS * Long.BYTES);
     return to;
   }
 
-  /** Notes the bits in which any key differs from that of one row, and how long the keys are. */
-  private void findDifferences(int model, int from, int to, int known) {
+  /**
+   * Makes each key's number: its bits under the masks, and then its length if wanted. It also notes
+   * the bits in which the keys differ from that of one row, and how long they are.
+   */
+  private void pack(int model, int from, int to, int known) {
     long first0 = wordOf(model, known);
     long first1 = wordOf(model, known + Long.BYTES);
     long first2 = wordOf(model, known + 2 * Long.BYTES);
@@ -148,26 +177,29 @@ final class KeySort {
     for (int i = from; i < to; i++) {
       int row = rows[i];
       int length = lengthOf(row);
-      shortest = Math.min(shortest, length);
-      longest = Math.max(longest, length);
       // Written out, because setting up so short a loop costs more than its body.
-      masks[0] |= word(row, length, known) ^ first0;
-      masks[1] |= word(row, length, known + Long.BYTES) ^ first1;
-      masks[2] |= word(row, length, known + 2 * Long.BYTES) ^ first2;
-      masks[3] |= word(row, length, known + 3 * Long.BYTES) ^ first3;
+      long word0 = word(row, length, known);
+      long word1 = word(row, length, known + Long.BYTES);
+      long word2 = word(row, length, known + 2 * Long.BYTES);
+      long word3 = word(row, length, known + 3 * Long.BYTES);
+      note(length, word0 ^ first0, word1 ^ first1, word2 ^ first2, word3 ^ first3);
+      long number = append(append(0, word0, masks[0]), word1, masks[1]);
+      number = append(append(number, word2, masks[2]), word3, masks[3]);
+      packed[i] = number << lengthBits | ((length - shortest) & ((1L << lengthBits) - 1));
     }
   }
 
-  /** Makes each key's number: its bits under the masks, and then its length if wanted. */
-  private void pack(int from, int to, int known, int lengthBits) {
-    for (int i = from; i < to; i++) {
-      int row = rows[i];
-      int length = lengthOf(row);
-      long number = append(0, word(row, length, known), masks[0]);
-      number = append(number, word(row, length, known + Long.BYTES), masks[1]);
-      number = append(number, word(row, length, known + 2 * Long.BYTES), masks[2]);
-      number = append(number, word(row, length, known + 3 * Long.BYTES), masks[3]);
-      packed[i] = number << lengthBits | ((length - shortest) & ((1L << lengthBits) - 1));
+  private void note(int length, long bits0, long bits1, long bits2, long bits3) {
+    long[] seen = differences;
+    long unseen = (bits0 & ~seen[0]) | (bits1 & ~seen[1]) | (bits2 & ~seen[2]) | (bits3 & ~seen[3]);
+    if (unseen != 0 || length < shortest || length > longest) {
+      seen[0] |= bits0;
+      seen[1] |= bits1;
+      seen[2] |= bits2;
+      seen[3] |= bits3;
+      shortest = Math.min(shortest, length);
+      longest = Math.max(longest, length);
+      isPlanStale = true;
     }
   }
 
@@ -206,7 +238,7 @@ final class KeySort {
   }
 
   private int lengthOf(int row) {
-    return BufferedRow.keyLengthAt(memory, row);
+    return RowFormat.keyLength(memory, row);
   }
 
   private long wordOf(int row, int at) {
@@ -218,8 +250,7 @@ final class KeySort {
     int start = Math.min(at, keyLength);
     int halfBits = Math.min(keyLength - start, Long.BYTES) * (Byte.SIZE / 2);
     // In two halves, because a shift by 64 would shift nothing.
-    return memory.get(WORD, row + BufferedRow.HEADER_BYTES + start)
-        & ~(-1L >>> halfBits >>> halfBits);
+    return memory.get(WORD, row + RowFormat.KEY_AT + start) & ~(-1L >>> halfBits >>> halfBits);
   }
 
   private static int bitsOf(int number) {

@@ -2,7 +2,6 @@ package io.tidemark.store.engine.rocks.buffer;
 
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.RecordSource;
-import java.util.List;
 
 /** Passes on the stored records of a scan, with the layers' rows between them or in their place. */
 final class Overlay implements RecordSource.Visitor {
@@ -11,8 +10,8 @@ final class Overlay implements RecordSource.Visitor {
   private final RecordSource.Visitor visitor;
   private boolean wanted = true;
 
-  Overlay(List<ColumnRows> newestFirst, ScanRange range, RecordSource.Visitor visitor) {
-    this.recent = new RowMerge(newestFirst, range);
+  Overlay(RowMerge recent, ScanRange range, RecordSource.Visitor visitor) {
+    this.recent = recent;
     this.range = range;
     this.visitor = visitor;
   }
@@ -20,7 +19,7 @@ final class Overlay implements RecordSource.Visitor {
   @Override
   public boolean visit(byte[] key, byte[] value) {
     while (wanted && recent.isValid()) {
-      int order = recent.row().compareKey(key);
+      int order = recent.compareKey(key);
       if (range.reverse() ? order < 0 : order > 0) {
         break;
       }
@@ -40,19 +39,17 @@ final class Overlay implements RecordSource.Visitor {
 
   /** Passes on the rows that come after the last stored record. */
   void finish() {
-    while (wanted
-        && recent.isValid()
-        && (recent.row().compareKey(range.end()) < 0) != range.reverse()) {
+    while (wanted && recent.isValid() && (recent.compareKey(range.end()) < 0) != range.reverse()) {
       visitRecent();
     }
   }
 
   private void visitRecent() {
-    RowCursor row = recent.row();
+    BufferedRow row = recent.newest();
     if (row.isDelete()) {
       visitor.skipped(1);
     } else {
-      wanted = visitor.visit(row.copyKey(), row.copyValue());
+      wanted = visitor.visit(row.copyKey(), row.copyStored());
     }
     recent.next();
   }

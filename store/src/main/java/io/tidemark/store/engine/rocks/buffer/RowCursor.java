@@ -4,22 +4,24 @@ import io.tidemark.store.engine.Halving;
 import io.tidemark.store.engine.ScanRange;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;
+import java.util.List;
 
 /**
  * Walks one layer's rows in the order of a scan, from its start. It goes on to the end of the last
  * table that the scan's range touches, so the caller must watch for the range's end.
  */
-public final class RowCursor extends BufferedRow implements Tournament.Source {
+final class RowCursor extends BufferedRow implements Tournament.Source {
   private final MemorySegment rowMemory;
   private final Iterator<TableRows> tables;
   private final boolean reverse;
   private int[] addresses = {};
   private int index;
 
-  RowCursor(ColumnRows rows, ScanRange range) {
-    super(rows.memory());
-    this.rowMemory = rows.memory();
-    this.tables = rows.tablesIn(range).iterator();
+  /** Walks one layer's tables, and reads their rows as its buffer's newest layer has them. */
+  RowCursor(Layer top, List<TableRows> inRange, ScanRange range) {
+    super(top.memory(), top.lastSeqno());
+    this.rowMemory = top.memory();
+    this.tables = inRange.iterator();
     this.reverse = range.reverse();
     if (tables.hasNext()) {
       addresses = tables.next().inKeyOrder(rowMemory);
@@ -44,18 +46,18 @@ public final class RowCursor extends BufferedRow implements Tournament.Source {
   }
 
   private boolean isFrom(int at, byte[] key) {
-    load(addresses[at], false);
+    loadKey(addresses[at]);
     return compareKey(key) >= 0;
   }
 
   private void moveTo(int at) {
     index = at;
-    if (!isValid() && tables.hasNext()) {
+    while (!isValid() && tables.hasNext()) {
       addresses = tables.next().inKeyOrder(rowMemory);
       index = reverse ? addresses.length - 1 : 0;
     }
     if (isValid()) {
-      load(addresses[index], false);
+      loadKey(addresses[index]);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.store.engine.rocks.db.Platform;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * One write buffer's memory outside the heap. It is one piece, of which only the used part is
@@ -14,12 +15,15 @@ final class RowMemory {
   /** So many bytes may be read beyond the end of what was stored. */
   static final int PADDING_BYTES = 512;
 
-  private static final int FIRST_ADDRESS = 1;
+  private static final int FIRST_ADDRESS = Long.BYTES;
 
   private final Arena arena = Arena.ofShared();
   private final long expectedBytes;
-  private volatile MemorySegment segment = MemorySegment.NULL;
-  private volatile int end = FIRST_ADDRESS;
+
+  /** Other threads read it only to report sizes, so it is written without a fence. */
+  private final AtomicInteger end = new AtomicInteger(FIRST_ADDRESS);
+
+  private MemorySegment segment = MemorySegment.NULL;
   private volatile long earlierBytes;
 
   /** It can hold more than is expected, at the price of a copy. */
@@ -28,17 +32,26 @@ final class RowMemory {
   }
 
   /** Copies bytes out of the heap, and returns their address. */
-  int store(byte[] source, int length) {
+  int store(byte[] source, int offset, int length) {
     int address = allocate(length);
-    MemorySegment.copy(source, 0, segment, ValueLayout.JAVA_BYTE, address, length);
+    MemorySegment.copy(source, offset, segment, ValueLayout.JAVA_BYTE, address, length);
     return address;
   }
 
-  int store(int[] numbers) {
-    int address = allocate(numbers.length * Integer.BYTES);
-    MemorySegment.copy(
-        numbers, 0, segment, ValueLayout.JAVA_INT_UNALIGNED, address, numbers.length);
+  /** The address of some bytes that hold anything. It is a multiple of eight. */
+  int allocate(int length) {
+    int address = end.getPlain();
+    int next = Math.addExact(address, RowFormat.padded(length));
+    if ((long) next + PADDING_BYTES > segment.byteSize()) {
+      grow((long) next + PADDING_BYTES);
+    }
+    end.setOpaque(next);
     return address;
+  }
+
+  /** The address that the next bytes will get. */
+  int end() {
+    return end.getOpaque();
   }
 
   /** Holds all that was stored so far, until {@link #free}. */
@@ -47,7 +60,7 @@ final class RowMemory {
   }
 
   long bytes() {
-    return (long) end - FIRST_ADDRESS;
+    return (long) end() - FIRST_ADDRESS;
   }
 
   /** The most that it has ever held, all of which is resident. */
@@ -62,7 +75,7 @@ final class RowMemory {
   boolean recycle() {
     earlierBytes = residentBytes();
     boolean fits = segment.byteSize() <= expectedBytes && bytes() >= earlierBytes / 4;
-    end = FIRST_ADDRESS;
+    end.set(FIRST_ADDRESS);
     return fits;
   }
 
@@ -71,16 +84,10 @@ final class RowMemory {
     arena.close();
   }
 
-  private int allocate(int length) {
-    int address = end;
-    long needed = (long) address + length + PADDING_BYTES;
-    if (needed > segment.byteSize()) {
-      // The smaller one stays, since readers may be in it.
-      MemorySegment larger = Platform.inHugePages(Math.max(expectedBytes, 2 * needed), arena);
-      MemorySegment.copy(segment, 0, larger, 0, Math.min(address, segment.byteSize()));
-      segment = larger;
-    }
-    end = Math.addExact(address, length);
-    return address;
+  /** The smaller piece stays as it is, for the readers of the layers that were built in it. */
+  private void grow(long neededBytes) {
+    MemorySegment larger = Platform.inHugePages(Math.max(expectedBytes, 2 * neededBytes), arena);
+    MemorySegment.copy(segment, 0, larger, 0, Math.min(end(), segment.byteSize()));
+    segment = larger;
   }
 }

@@ -1,29 +1,29 @@
 package io.tidemark.store.engine.rocks.buffer;
 
-import io.tidemark.store.engine.ScanRange;
 import java.util.List;
 
 /** Walks the rows of several layers as one, giving only the newest row of each key. */
 final class RowMerge {
   private final Tournament<RowCursor> cursors;
 
-  /** Starts and ends as each {@link RowCursor} does. */
-  RowMerge(List<ColumnRows> newestFirst, ScanRange range) {
-    cursors =
-        new Tournament<>(
-            newestFirst.stream()
-                .map(rows -> new RowCursor(rows, range))
-                .filter(RowCursor::isValid)
-                .toList(),
-            range.reverse());
+  /** Starts and ends as the cursors do. */
+  RowMerge(List<RowCursor> newestFirst, boolean reverse) {
+    cursors = new Tournament<>(newestFirst, reverse);
   }
 
   boolean isValid() {
     return cursors.isValid();
   }
 
-  RowCursor row() {
-    return cursors.winner();
+  int compareKey(byte[] key) {
+    return cursors.winner().compareKey(key);
+  }
+
+  /** The present key's row, on its newest state. */
+  BufferedRow newest() {
+    RowCursor row = cursors.winner();
+    row.loadNewest();
+    return row;
   }
 
   /** Moves to the next key. */

@@ -9,39 +9,35 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * All of one buffer's rows in one column, in key order, for its flush. This is the one time that
- * most rows are sorted. It takes a table at a time, and 16 bytes of heap for each of its rows.
+ * Some tables of one buffer in key order, as its flush needs them. This is the one time that most
+ * rows are sorted. It takes a table at a time, and 16 bytes of heap for each of its rows.
  */
 public final class SortedRows {
-  /** Is shown whole rows, each of which is valid until the next. A key's oldest comes first. */
+  /** Is shown each row once, on its newest state. The row is valid until the next. */
   @FunctionalInterface
   public interface Visitor<E extends Exception> {
-    void visit(BufferedRow row, boolean isNewestOfKey) throws E;
+    void visit(BufferedRow row) throws E;
   }
+
+  /** About what a row takes in the buffer beyond its {@link BufferedRow#sizeBytes}. */
+  private static final int BARE_ROW_BYTES = RowFormat.KEY_AT + RowFormat.chunkBytes(1) + Long.BYTES;
 
   private final MemorySegment memory;
   private final Map<Bytes, List<int[]>> tables = new TreeMap<>();
-  private BufferedRow row;
-  private BufferedRow following;
+  private final BufferedRow row;
+  private final Prefetch prefetch = new Prefetch();
 
   /** The mean size of the rows that were shown last. */
-  private int rowBytes = BufferedRow.HEADER_BYTES;
+  private int rowBytes = BARE_ROW_BYTES;
 
-  SortedRows(MemorySegment memory, List<ColumnRows> oldestFirst) {
+  SortedRows(MemorySegment memory, long lastSeqno, List<TableRows> parts) {
     this.memory = memory;
-    this.row = new BufferedRow(memory);
-    this.following = new BufferedRow(memory);
-    for (ColumnRows layer : oldestFirst) {
-      for (TableRows table : layer.tables()) {
-        tables
-            .computeIfAbsent(Bytes.wrap(table.prefix()), _ -> new ArrayList<>())
-            .add(table.addresses());
-      }
+    this.row = new BufferedRow(memory, lastSeqno);
+    for (TableRows part : parts) {
+      tables
+          .computeIfAbsent(Bytes.wrap(part.prefix()), _ -> new ArrayList<>())
+          .add(part.addresses());
     }
-  }
-
-  public boolean isEmpty() {
-    return tables.isEmpty();
   }
 
   public <E extends Exception> void forEach(Visitor<E> visitor) throws E {
@@ -54,37 +50,29 @@ public final class SortedRows {
   private <E extends Exception> void visitTable(
       int[] addresses, int prefixLength, Visitor<E> visitor) throws E {
     KeySort sort = new KeySort(memory, addresses, prefixLength);
-    Prefetch prefetch = new Prefetch(memory);
-    int sorted = sort.advance(0);
-    row.load(addresses[0], true);
-    for (int from = 1; from < addresses.length; ) {
+    int sorted = 0;
+    for (int from = 0; from < addresses.length; ) {
       sorted = from < sorted ? sorted : sort.advance(sorted);
-      int to = Math.min(sorted, from + 2 * KeySort.STEP_ROWS);
-      prefetch.touch(addresses, from, to, rowBytes);
-      visitBefore(addresses, from, to, visitor);
+      int to = Math.min(sorted, from + Prefetch.MOST_ROWS);
+      prefetch.touch(memory, addresses, from, to, rowBytes);
+      prefetch.chunksOf(memory, addresses, from, to);
+      visit(addresses, from, to, visitor);
       from = to;
     }
-    visitor.visit(row, true);
   }
 
-  /**
-   * Shows the row before each of these, since only the next row tells whether one is the newest.
-   */
-  private <E extends Exception> void visitBefore(
-      int[] addresses, int from, int to, Visitor<E> visitor) throws E {
-    BufferedRow shown = row;
-    BufferedRow next = following;
+  private <E extends Exception> void visit(int[] addresses, int from, int to, Visitor<E> visitor)
+      throws E {
     long bytes = 0;
     for (int i = from; i < to; i++) {
-      next.load(addresses[i], true);
-      visitor.visit(shown, !next.hasKeyOf(shown));
-      bytes += Math.min(next.sizeBytes(), RowMemory.PADDING_BYTES);
-      BufferedRow spent = shown;
-      shown = next;
-      next = spent;
+      // A row is listed again whenever a drain brings it back after a delete.
+      if (i == 0 || addresses[i] != addresses[i - 1]) {
+        row.loadKey(addresses[i]);
+        row.loadNewest();
+        bytes += Math.min(row.sizeBytes(), RowMemory.PADDING_BYTES);
+        visitor.visit(row);
+      }
     }
-    rowBytes = BufferedRow.HEADER_BYTES + (int) (bytes / (to - from));
-    row = shown;
-    following = next;
+    rowBytes = BARE_ROW_BYTES + (int) (bytes / (to - from));
   }
 }

@@ -8,11 +8,6 @@ import io.tidemark.store.data.Versioned;
 public final class StoredValue {
   private StoredValue() {}
 
-  /** Appends one of a table's states that is no delete. */
-  public static void append(TableWrites table, int state, ByteWriter out) {
-    table.appendValue(state, out.putNumber(table.term(state)).putNumber(table.seqno(state)));
-  }
-
   public static void append(Versioned value, ByteWriter out) {
     out.putNumber(value.term()).putNumber(value.seqno());
     out.put(value.value(), 0, value.value().length);

@@ -1,10 +1,12 @@
 package io.tidemark.store.engine.rocks.buffer;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Check;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.RefCount;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -18,7 +20,7 @@ public final class WriteBuffer {
   /** What a layer keeps on the heap for each of its tables counts for this much. */
   private static final int TABLE_BYTES = 1024;
 
-  /** Every reader may have to look into each layer, so only this many are let pile up. */
+  /** A scan may have to look into each layer, so only this many are let pile up. */
   private static final int MOST_LAYERS = 64;
 
   /** Bounds the log's replay after a crash, and the span of an undo run. */
@@ -31,7 +33,16 @@ public final class WriteBuffer {
   private final RefCount references;
   private final long limitBytes;
   private final Map<Bytes, byte @Nullable []> meta = new TreeMap<>();
+  private final int expectedRows;
+  private @Nullable RowIndex index;
+  private int rowCount;
+
+  /** Whether it has rows of a write that has not ended. */
+  private boolean isWriting;
+
+  private volatile boolean spilled;
   private long tableBytes;
+  private long flushedBytes;
   private long batchedBytes;
   private int layers;
   private boolean written;
@@ -40,7 +51,8 @@ public final class WriteBuffer {
   private long firstNanos;
 
   /** Calls {@code unused} once the last holder has let go. */
-  WriteBuffer(RowMemory memory, long limitBytes, Consumer<WriteBuffer> unused) {
+  WriteBuffer(RowMemory memory, long limitBytes, int expectedRows, Consumer<WriteBuffer> unused) {
+    this.expectedRows = expectedRows;
     this.memory = memory;
     this.limitBytes = limitBytes;
     this.references = new RefCount(() -> unused.accept(this));
@@ -52,6 +64,55 @@ public final class WriteBuffer {
 
   RowMemory memory() {
     return memory;
+  }
+
+  /**
+   * Begins a drain whose writes come after a sequence number. Unless its layer is built, the buffer
+   * {@linkplain #isClosed takes no more}.
+   */
+  public RowWriter beginWrite(long seqnoBefore) {
+    Check.that(!isClosed(), "a closed buffer takes no writes");
+    isWriting = true;
+    return new RowWriter(this, seqnoBefore);
+  }
+
+  /**
+   * Whether it must take no further writes. After one that was given up, later layers would show
+   * its states. After a spilled one, the flush could not tell whose history to write.
+   */
+  public boolean isClosed() {
+    return isWriting || spilled;
+  }
+
+  /** Says that the history of its only write is in files already. */
+  public void noteSpilled() {
+    spilled = true;
+  }
+
+  public boolean isSpilled() {
+    return spilled;
+  }
+
+  public int rowCount() {
+    return rowCount;
+  }
+
+  @Nullable RowIndex index() {
+    return index;
+  }
+
+  RowIndex indexWithRoom(int moreRows) {
+    int rows = rowCount + moreRows;
+    if (index == null) {
+      index = RowIndex.create(memory, Math.max(rows, expectedRows));
+    } else if (!index.hasRoomFor(rows)) {
+      index = index.grown(memory, rows + rows / 2);
+    }
+    return index;
+  }
+
+  void countRows(int added) {
+    rowCount += added;
   }
 
   /** Sets a record, or with null deletes it. */
@@ -70,16 +131,18 @@ public final class WriteBuffer {
         });
   }
 
-  /**
-   * Counts a write that has ended.
-   *
-   * @param tables how many it has rows in. With none it makes no layer
-   * @param batched how many of its bytes will pass through RocksDB's own buffers
-   */
-  void noteWrite(int tables, long batched, long nowMillis) {
-    layers += tables > 0 ? 1 : 0;
-    tableBytes += (long) tables * TABLE_BYTES;
-    batchedBytes += batched;
+  /** Counts a write that has ended. With no tables it makes no layer. */
+  void noteWrite(List<TableWrites> tables, long nowMillis) {
+    isWriting = false;
+    layers += tables.isEmpty() ? 0 : 1;
+    for (TableWrites table : tables) {
+      tableBytes += TABLE_BYTES;
+      if (table.column().isIngested()) {
+        flushedBytes += table.grownBytes();
+      } else {
+        batchedBytes += table.grownBytes();
+      }
+    }
     if (!written) {
       written = true;
       firstMillis = nowMillis;
@@ -101,6 +164,11 @@ public final class WriteBuffer {
 
   public long bytes() {
     return memory.bytes();
+  }
+
+  /** About the sum of {@link BufferedRow#sizeBytes} over the rows that go into table files. */
+  public long flushedBytes() {
+    return flushedBytes;
   }
 
   public long nanosSinceFirstWrite() {

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.tidemark.store.data.KeyHash;
+import io.tidemark.store.data.Words;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
@@ -47,7 +48,7 @@ final class Buckets {
   private static final int FILTER_AT = BYTES - FILTER_BITS / Byte.SIZE;
   private static final int SLOT_BYTES = 2;
   private static final long EACH_SLOT = 0x0001_0001_0001_0001L;
-  private static final ValueLayout.OfLong FOUR_SLOTS =
+  private static final ValueLayout.OfLong LOW_FIRST =
       JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final int HEADER_BYTES = 3;
   private static final int LONGEST_ENTRY = 200;
@@ -230,7 +231,7 @@ final class Buckets {
     int at = slotAt(count);
     long tags = tagOf(hash) * EACH_SLOT;
     for (int first = 0; first < count; first += Long.BYTES / SLOT_BYTES) {
-      long slots = memory.get(FOUR_SLOTS, bucket + slotAt(first));
+      long slots = memory.get(LOW_FIRST, bucket + slotAt(first));
       // The product has in each slot the sum of the lengths up to it.
       long ends = ((slots >>> Byte.SIZE) & (0xFF * EACH_SLOT)) * EACH_SLOT;
       // 256 less a byte keeps its ninth bit only if the byte is zero.
@@ -279,17 +280,26 @@ final class Buckets {
     memory.set(JAVA_CHAR_UNALIGNED, entry, (char) (zeros << KeyPrefixes.CODE_BITS | code));
     long start = entry + keyEnd(entry);
     int gap = Math.max(0, length - Long.BYTES);
-    MemorySegment.copy(value, 0, memory, JAVA_BYTE, start, gap);
-    MemorySegment.copy(value, gap + zeros, memory, JAVA_BYTE, start + gap, length - gap - zeros);
+    putBytes(value, 0, gap, start);
+    putBytes(value, gap + zeros, length - gap - zeros, start + gap);
+  }
+
+  /** A few bytes go as one word, which keeps those that follow them in the bucket. */
+  private void putBytes(byte[] source, int from, int length, long at) {
+    if (length > 0 && length <= Long.BYTES) {
+      long kept = memory.get(LOW_FIRST, at) & ~Words.mask(length);
+      memory.set(LOW_FIRST, at, kept | Words.head(source, from, length));
+    } else {
+      MemorySegment.copy(source, from, memory, JAVA_BYTE, at, length);
+    }
   }
 
   private static int zerosOf(byte[] value, int length) {
-    int gap = length - Long.BYTES;
-    int zeros = 0;
-    while (gap >= 0 && zeros < MOST_DROPPED_ZEROS && value[gap + zeros] == 0) {
-      zeros++;
+    if (length < Long.BYTES) {
+      return 0;
     }
-    return zeros;
+    long last = Words.head(value, length - Long.BYTES, Long.BYTES);
+    return Math.min(Long.numberOfTrailingZeros(last) / Byte.SIZE, MOST_DROPPED_ZEROS);
   }
 
   /** Lists a newest entry in the directory, and returns where its bytes belong. */

@@ -5,7 +5,6 @@ import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
-import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.Platform;
 import java.lang.foreign.Arena;
@@ -18,11 +17,11 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest values of small keys, outside the heap. The drain writes through it on every replica,
+ * The newest values of small keys, outside the heap. Each flush writes through it on every replica,
  * so a follower that becomes leader starts warm, and {@link KeySurvey} fills it after a start.
  *
- * <p>Invariant: an entry is the key's newest value at the last published position, or newer. So it
- * answers for any view that is no older than the entry itself.
+ * <p>Invariant: an entry is the key's newest value at the last flush, or newer. So it answers for
+ * any view that is no older than the entry itself, and whose write buffers lack the key.
  *
  * <p>It also proves keys absent, which RocksDB can only do by searching every write buffer and
  * level. Once the survey has finished, each key that exists has an entry or is in its bucket's
@@ -37,16 +36,16 @@ public final class HotCache implements AutoCloseable {
   /** What {@link #get} finds for a key that is surely absent. No transaction has its version. */
   public static final Versioned ABSENT = new Versioned(0, 0, new byte[0]);
 
+  static final int MOST_PUTS = 64;
+
   private static final int STRIPES = 256;
-  private static final int PREFETCHED_KEYS = 64;
   private static final int PAGE_BYTES = 4096;
   private static final long MOST_FIRST_BYTES = 256 << 20;
 
   /** The cache grows once its average bucket holds this much, long before any is full. */
   private static final int ROOMY_BUCKET_BYTES = Buckets.BYTES / 5;
 
-  private final ByteWriter value = new ByteWriter(4096);
-  private final long[] prefetched = new long[PREFETCHED_KEYS];
+  private final long[] prefetched = new long[MOST_PUTS];
   private final Arena arena = Arena.ofShared();
   private final ExecutorService grower = EngineThreads.named("cache-grow-", 1);
   private final StampedLock[] locks = new StampedLock[STRIPES];
@@ -122,16 +121,8 @@ public final class HotCache implements AutoCloseable {
    * other. Any thread may call it.
    */
   public void prefetch(long[] hashes) {
-    long[] places = new long[hashes.length];
-    for (int i = 0; i < places.length; i++) {
-      places[i] = bucketOf(hashes[i]);
-    }
     try {
-      int sum = buckets.touch(places, places.length, Buckets.CACHE_LINE_BYTES);
-      for (int i = 0; i < places.length; i++) {
-        places[i] = buckets.likelyEntry(places[i], hashes[i]);
-      }
-      sum += buckets.touch(places, places.length, Buckets.CACHE_LINE_BYTES / 2);
+      int sum = touchEntries(hashes, new long[hashes.length], hashes.length);
       if (sum == Integer.MIN_VALUE) { // Hardly ever, as all readers would contend for the field.
         prefetchSink = sum;
       }
@@ -167,12 +158,15 @@ public final class HotCache implements AutoCloseable {
     surveyed = true;
   }
 
-  /** Offers what a reader found at {@code viewSeqno}. Ignored once a later drain has begun. */
+  /**
+   * Offers what a reader found in the files, for a key that its write buffers lack. It is ignored
+   * if a flush has begun whose writes the reader has not all seen.
+   */
   public void fill(byte[] key, long hash, byte[] stored, long viewSeqno) {
     StampedLock lock = lockOf(hash);
     long stamp = lock.writeLock();
     try {
-      if (viewSeqno == seqno) {
+      if (viewSeqno >= seqno) {
         replace(key, hash, stored, stored.length);
       }
     } catch (IllegalStateException arenaClosed) {
@@ -182,20 +176,19 @@ public final class HotCache implements AutoCloseable {
     }
   }
 
-  /** Begins a drain that will bring the cache up to a new position. */
-  public void advance(long newSeqno) {
+  /** Begins a flush that will bring the cache up to a new position. */
+  void advance(long newSeqno) {
     seqno = newSeqno;
+  }
+
+  /** A {@link #put} of each of some keys. Only the flush calls it. */
+  void putAll(byte[][] keys, long[] hashes, ByteWriter[] stored, int count) {
     if (growth.isDone() && needsGrowth()) {
       growth = grower.submit(this::grow);
     }
-  }
-
-  /** Writes the last state of each of a table's keys through. Only the drain thread calls it. */
-  public void putAll(TableWrites table) {
-    for (int from = 0; from < table.keyCount(); from += PREFETCHED_KEYS) {
-      int to = Math.min(from + PREFETCHED_KEYS, table.keyCount());
-      prefetch(table, from, to);
-      putEach(table, from, to);
+    prefetchSink += touchEntries(hashes, prefetched, count);
+    for (int i = 0; i < count; i++) {
+      put(keys[i], hashes[i], stored[i].array(), stored[i].size());
     }
   }
 
@@ -240,26 +233,15 @@ public final class HotCache implements AutoCloseable {
    * Loops without branches overlap the waits for memory, which would otherwise be most of what a
    * put costs.
    */
-  private void prefetch(TableWrites table, int from, int to) {
-    int count = to - from;
+  private int touchEntries(long[] hashes, long[] places, int count) {
     for (int i = 0; i < count; i++) {
-      prefetched[i] = bucketOf(table.hash(from + i));
+      places[i] = bucketOf(hashes[i]);
     }
-    prefetchSink += buckets.touch(prefetched, count, Buckets.CACHE_LINE_BYTES);
+    int sum = buckets.touch(places, count, Buckets.CACHE_LINE_BYTES);
     for (int i = 0; i < count; i++) {
-      prefetched[i] = buckets.likelyEntry(prefetched[i], table.hash(from + i));
+      places[i] = buckets.likelyEntry(places[i], hashes[i]);
     }
-    prefetchSink += buckets.touch(prefetched, count, Buckets.CACHE_LINE_BYTES / 2);
-  }
-
-  private void putEach(TableWrites table, int from, int to) {
-    for (int key = from; key < to; key++) {
-      value.truncate(0);
-      if (!table.isDelete(table.lastState(key))) {
-        StoredValue.append(table, table.lastState(key), value);
-      }
-      put(table.copyKey(key), table.hash(key), value.array(), value.size());
-    }
+    return sum + buckets.touch(places, count, Buckets.CACHE_LINE_BYTES / 2);
   }
 
   private @Nullable Versioned lookUp(byte[] key, long hash, long viewSeqno) {
@@ -310,7 +292,7 @@ public final class HotCache implements AutoCloseable {
     }
   }
 
-  /** A page's first touch can take milliseconds, which the drain should not wait for. */
+  /** A page's first touch can take milliseconds, which a flush should not wait for. */
   private void touch(long at) {
     // Adding zero atomically cannot undo another thread's write.
     long _ = (long) ValueLayout.JAVA_LONG.varHandle().getAndAdd(memory, at, 0L);

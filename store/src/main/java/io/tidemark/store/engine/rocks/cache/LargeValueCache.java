@@ -4,7 +4,6 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
-import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.Platform;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -12,19 +11,17 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The newest values of the large layout that were lately read or written, outside the heap. The
- * drain writes through it. Every replica needs the value that a write replaces, for its history,
+ * The newest values of the large layout that were lately read or written, outside the heap. Each
+ * flush writes through it. Every replica needs the value that a write replaces, for its history,
  * and RocksDB takes ten times as long to find one, even in its own caches.
  *
- * <p>Invariant, as in the {@link HotCache}: an entry is the key's newest value at the last
- * published position, or newer. So it answers for any view that is no older than the entry itself.
+ * <p>It has the invariant of the {@link HotCache}, and answers for the same views.
  */
 public final class LargeValueCache implements AutoCloseable {
   private static final int RINGS = 16;
 
   private final Arena arena = Arena.ofShared();
   private final ValueRing[] rings = new ValueRing[RINGS];
-  private final ByteWriter value = new ByteWriter(4096);
 
   /** The position that entries have been, or are being, brought up to. */
   private volatile long seqno;
@@ -57,13 +54,13 @@ public final class LargeValueCache implements AutoCloseable {
     return found.seqno() <= viewSeqno ? found : null;
   }
 
-  /** Offers what a reader found at {@code viewSeqno}. Ignored once a later drain has begun. */
+  /** Offers what a reader found in the files, as {@link HotCache#fill} does. */
   public void fill(byte[] key, long hash, byte[] stored, long viewSeqno) {
     ValueRing ring = ringOf(hash);
     try {
       ring.touchAhead(key.length + stored.length);
       synchronized (ring) {
-        if (viewSeqno == seqno) {
+        if (viewSeqno >= seqno) {
           ring.put(key, hash, stored, 0, stored.length);
         }
       }
@@ -72,24 +69,19 @@ public final class LargeValueCache implements AutoCloseable {
     }
   }
 
-  /** Begins a drain that will bring the cache up to a new position. */
-  public void advance(long newSeqno) {
+  /** Begins a flush that will bring the cache up to a new position. */
+  void advance(long newSeqno) {
     seqno = newSeqno;
   }
 
-  /** Writes the last state of each of a table's keys through. Only the drain thread calls it. */
-  public void putAll(TableWrites table) {
-    for (int key = 0; key < table.keyCount(); key++) {
-      long hash = table.hash(key);
-      ValueRing ring = ringOf(hash);
-      if (table.isDelete(table.lastState(key))) {
-        ring.remove(hash);
-      } else {
-        value.truncate(0);
-        StoredValue.append(table, table.lastState(key), value);
-        ring.touchAhead(table.keyLength(key) + value.size());
-        ring.put(table.copyKey(key), hash, value.array(), 0, value.size());
-      }
+  /** Replaces a key's entry. An empty value deletes the key. Only the flush calls it. */
+  void put(byte[] key, long hash, ByteWriter stored) {
+    ValueRing ring = ringOf(hash);
+    if (stored.size() == 0) {
+      ring.remove(hash);
+    } else {
+      ring.touchAhead(key.length + stored.size());
+      ring.put(key, hash, stored.array(), 0, stored.size());
     }
   }
 

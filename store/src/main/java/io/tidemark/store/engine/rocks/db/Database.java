@@ -24,7 +24,6 @@ import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -32,7 +31,6 @@ import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -61,7 +59,7 @@ public final class Database implements AutoCloseable {
   private final RocksDB rocks;
   private final Map<Column, ColumnFamilyHandle> columns = new EnumMap<>(Column.class);
   private final Map<Column, Options> fileOptions = new EnumMap<>(Column.class);
-  private final EnvOptions fileAccess;
+  private final boolean directIo;
 
   /** Kept, so that its memory is reused. */
   private final WriteBatch batch = new WriteBatch();
@@ -86,9 +84,8 @@ public final class Database implements AutoCloseable {
   private Database(Path folder, long memoryBytes, boolean isDamaged) {
     this.folder = folder;
     this.tuning = new Tuning(memoryBytes);
-    boolean directIo = !isDamaged && Platform.allowsDirectIo(folder);
+    directIo = !isDamaged && Platform.allowsDirectIo(folder);
     DBOptions options = tuning.database(directIo);
-    fileAccess = tuning.fileAccess(directIo);
     List<ColumnFamilyDescriptor> wanted = new ArrayList<>();
     for (Column column : Column.stored()) {
       ColumnFamilyOptions own = tuning.column(column);
@@ -230,9 +227,9 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** Writes files that a column can ingest. Use and close it within one call. */
-  public SstFileWriter newFileWriter(Column column) {
-    return new SstFileWriter(fileAccess, Objects.requireNonNull(fileOptions.get(column)));
+  /** Whether files in its folder are written past the page cache. */
+  public boolean usesDirectIo() {
+    return directIo;
   }
 
   /** Reads one of a column's tables by itself. Close it before the database. */
@@ -240,10 +237,11 @@ public final class Database implements AutoCloseable {
     return new SstFileReader(Objects.requireNonNull(fileOptions.get(column)));
   }
 
-  /** Moves a file into a column, durably, as its newest records. */
-  public void ingest(Column column, Path file) {
+  /** Moves files that do not overlap into a column, durably, as its newest records. */
+  public void ingest(Column column, List<Path> files) {
+    List<String> names = files.stream().map(Path::toString).toList();
     try (IngestExternalFileOptions options = new IngestExternalFileOptions().setMoveFiles(true)) {
-      run(db -> db.ingestExternalFile(handle(column), List.of(file.toString()), options));
+      run(db -> db.ingestExternalFile(handle(column), names, options));
     }
   }
 

@@ -14,7 +14,6 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.Options;
@@ -161,29 +160,13 @@ public final class Tuning implements AutoCloseable {
     return options.setParanoidChecks(false).setSkipStatsUpdateOnDbOpen(true).setMaxOpenFiles(256);
   }
 
-  EnvOptions fileAccess(boolean directIo) {
-    return own(new EnvOptions())
-        .setUseMmapWrites(false)
-        .setUseDirectWrites(directIo)
-        .setBytesPerSync(MIB);
-  }
-
-  /**
-   * For the files that a flush writes. A look-up of a cold small key or of an undated request ID
-   * probes each of them in vain, and they are small enough for a filter in one piece, which is the
-   * cheaper to probe.
-   */
+  /** For reading one of a column's files by itself. */
   Options file(Column column) {
-    ColumnFamilyOptions options = column(column);
-    if (column == Column.SMALL || column == Column.UNDATED) {
-      options.setTableFormatConfig(filteredTable(4096).setPartitionFilters(false));
-    }
-    // Not the database's options, under which the writer would compute a checksum that nobody
-    // reads.
-    return own(new Options(own(new DBOptions()), options));
+    return own(new Options(own(new DBOptions()), column(column)));
   }
 
   public ColumnFamilyOptions column(Column column) {
+    TableShape shape = TableShape.of(column);
     ColumnFamilyOptions options =
         own(unlisted(column))
             // Out of reach: each write is followed by a flush.
@@ -191,7 +174,11 @@ public final class Tuning implements AutoCloseable {
             .setArenaBlockSize(256 << 10)
             .setMaxWriteBufferNumber(3)
             .setMaxBytesForLevelBase(writeBufferBytes)
-            .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setCompressionType(
+                shape.isCompressed()
+                    ? CompressionType.LZ4_COMPRESSION
+                    : CompressionType.NO_COMPRESSION)
+            .setTableFormatConfig(table(shape))
             .setLevel0FileNumCompactionTrigger(level0Files(column, false))
             // Out of reach too: the engine holds writes back itself.
             .setLevel0SlowdownWritesTrigger(1 << 20)
@@ -202,31 +189,21 @@ public final class Tuning implements AutoCloseable {
             .setTtl(0)
             .setPeriodicCompactionSeconds(0);
     return switch (column) {
-      case META ->
-          options
-              .setCompressionType(CompressionType.NO_COMPRESSION)
-              // Every flush spans all its keys, so the first level must be small to spare the rest.
-              .setMaxBytesForLevelBase(4 * MIB)
-              .setTargetFileSizeBase(8 * MIB)
-              .setTableFormatConfig(table(4096));
-      case SMALL ->
-          options
-              .setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO)
-              .setTableFormatConfig(filteredTable(4096));
-      case REQUESTS -> tiered(options, 100).setTableFormatConfig(filteredTable(4096));
-      case RECORD -> options.setNumLevels(2).setTableFormatConfig(table(16 << 10));
+      // Every flush spans all its keys, so the first level must be small to spare the rest.
+      case META -> options.setMaxBytesForLevelBase(4 * MIB).setTargetFileSizeBase(8 * MIB);
+      case SMALL -> options.setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO);
+      case REQUESTS -> tiered(options, 100);
+      case RECORD, UNDO -> options.setNumLevels(2);
       // A merge rewrites the newest file below, which new IDs overlap only at its end.
-      case DATED -> hashes(options).setTargetFileSizeBase(8 * MIB);
-      case UNDATED -> hashes(tiered(options, 1000));
+      case DATED -> options.setTargetFileSizeBase(8 * MIB);
+      case UNDATED -> tiered(options, 1000);
       case REMEMBERED ->
           options
               .setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO)
               .setMaxBytesForLevelBase(8 * MIB)
-              .setTargetFileSizeBase(8 * MIB)
-              .setTableFormatConfig(filteredTable(4096));
-      case LARGE -> separated(options).setTableFormatConfig(filteredTable(4096));
-      case APPEND -> tiered(options, 400).setTableFormatConfig(filteredTable(16 << 10));
-      case UNDO -> options.setNumLevels(2).setTableFormatConfig(table(4096));
+              .setTargetFileSizeBase(8 * MIB);
+      case LARGE -> separated(options);
+      case APPEND -> tiered(options, 400);
     };
   }
 
@@ -261,17 +238,6 @@ public final class Tuning implements AutoCloseable {
     return Objects.requireNonNull(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(settings));
   }
 
-  /** For rows that are mostly hashes, which do not compress. */
-  private ColumnFamilyOptions hashes(ColumnFamilyOptions options) {
-    return options
-        .setCompressionType(CompressionType.NO_COMPRESSION)
-        .setTableFormatConfig(filteredTable(4096));
-  }
-
-  private BlockBasedTableConfig filteredTable(int blockBytes) {
-    return table(blockBytes).setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
-  }
-
   /**
    * Merges runs of like size, which rewrites a key less often than levels do. What is deleted stays
    * until a full merge, which comes once the column has grown by so much.
@@ -301,10 +267,14 @@ public final class Tuning implements AutoCloseable {
   }
 
   /** Indexes and filters are paged through the cache like data, so they stay within the budget. */
-  private BlockBasedTableConfig table(int blockBytes) {
-    return new BlockBasedTableConfig()
+  private BlockBasedTableConfig table(TableShape shape) {
+    var table = new BlockBasedTableConfig();
+    if (shape.filter() != TableShape.Filter.NONE) {
+      table.setFilterPolicy(own(new BloomFilter(10))).setPartitionFilters(true);
+    }
+    return table
         .setBlockCache(blockCache)
-        .setBlockSize(blockBytes)
+        .setBlockSize(shape.blockBytes())
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)

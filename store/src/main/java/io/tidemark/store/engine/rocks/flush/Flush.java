@@ -2,8 +2,10 @@ package io.tidemark.store.engine.rocks.flush;
 
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Horizon;
+import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.buffer.SortedRows;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
+import io.tidemark.store.engine.rocks.cache.CacheWriter;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -29,8 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one buffer durable. Columns with many rows are sorted into {@link StagedFiles}. The rest,
- * which are large values, undo blocks and the position, go to RocksDB as one write, whose own flush
- * commits the whole. A step that fails may be run again.
+ * which are large values, the list of undo runs and the position, go to RocksDB as one write, whose
+ * own flush commits the whole. A step that fails may be run again.
  *
  * <p>A helper writes the files of the write-once columns, which are about half of the work.
  */
@@ -66,7 +68,7 @@ final class Flush {
     this.sealed = sealed;
     this.head = head;
     // In half the time that it took to fill, so that it ends well before the next one is full.
-    this.pace = new Pace(buffer.bytes(), buffer.nanosSinceFirstWrite() / 2);
+    this.pace = new Pace(buffer.flushedBytes(), buffer.nanosSinceFirstWrite() / 2);
   }
 
   WriteBuffer buffer() {
@@ -88,7 +90,10 @@ final class Flush {
 
   void run(ExecutorService helper) {
     if (files == null) {
-      database.gather(writes -> stage(writes, helper));
+      try (var undo =
+          new UndoMerge(sealed.runs(), database, StagedFiles.nameOf(number, Column.UNDO))) {
+        database.gather(writes -> stage(writes, undo, helper));
+      }
     }
     StagedFiles staged = Objects.requireNonNull(files);
     if (!written) {
@@ -117,16 +122,28 @@ final class Flush {
   }
 
   /** Sorts each column once, for its file or for the write, and for the undo run. */
-  private void stage(AtomicWrites writes, ExecutorService helper) {
+  private void stage(AtomicWrites writes, UndoMerge undo, ExecutorService helper) {
     record.stage(head.position().seqno(), writes);
-    UndoMerge undo = new UndoMerge(sealed.runs(), writes);
+    CacheWriter caches = sealed.cacheWriter();
     SegmentTally segment = segments.next(number, Horizon.read(sealed::get).period());
     StagedFiles staged =
         StagedFiles.write(
             database,
             number,
-            newFile -> inParallel(column -> stage(column, newFile, writes, undo, segment), helper));
-    merged = undo.finish();
+            newFile ->
+                inParallel(
+                    column ->
+                        stage(
+                            column,
+                            segment.prefix(),
+                            newFile,
+                            writes,
+                            observerOf(column, undo, caches, segment)),
+                    helper));
+    if (caches != null) {
+      caches.finish();
+    }
+    merged = undo.finish(writes);
     grownSegment = segment.finish(writes);
     buffer.copyMeta(writes);
     staged.put(writes);
@@ -147,37 +164,46 @@ final class Flush {
     }
   }
 
+  /** What else is made of a column's rows while they pass in key order. */
+  private static Consumer<BufferedRow> observerOf(
+      Column column, UndoMerge undo, @Nullable CacheWriter caches, SegmentTally segment) {
+    if (column.isWrittenOnce()) {
+      return column == Column.RECORD ? segment::add : _ -> {};
+    }
+    return row -> {
+      undo.add(row);
+      if (caches != null) {
+        caches.add(column, row);
+      }
+    };
+  }
+
   private void stage(
       Column column,
+      byte[] segmentPrefix,
       Function<Column, Path> newFile,
       AtomicWrites writes,
-      UndoMerge undo,
-      SegmentTally segment) {
+      Consumer<BufferedRow> observer) {
     SortedRows rows = sealed.layers().sorted(buffer, column);
-    if (rows.isEmpty()) {
+    if (rows == null) {
       return;
     }
-    if (column == Column.RECORD) {
-      new TableFile(database, column, segment.prefix(), pace)
-          .write(newFile.apply(column), rows, segment::add);
-    } else if (column.isIngested()) {
-      new TableFile(database, column, new byte[0], pace)
-          .write(newFile.apply(column), rows, undo::add);
-    } else {
-      ByteWriter value = new ByteWriter(4096);
-      rows.forEach(
-          (row, isNewestOfKey) -> {
-            undo.add(row);
-            if (isNewestOfKey && row.isDelete()) {
-              writes.delete(column, row.copyKey());
-            } else if (isNewestOfKey) {
-              value.truncate(0);
-              writes.put(
-                  column,
-                  row.copyKey(),
-                  value.put(row.array(), row.keyLength(), row.valueLength()));
-            }
-          });
+    if (column.isIngested()) {
+      byte[] prefix = column == Column.RECORD ? segmentPrefix : new byte[0];
+      new TableFile(database, column, prefix, pace).write(newFile.apply(column), rows, observer);
+      return;
     }
+    ByteWriter value = new ByteWriter(4096);
+    rows.forEach(
+        row -> {
+          observer.accept(row);
+          if (row.isDelete()) {
+            writes.delete(column, row.copyKey());
+          } else {
+            value.truncate(0);
+            row.appendStored(value);
+            writes.put(column, row.copyKey(), value);
+          }
+        });
   }
 }

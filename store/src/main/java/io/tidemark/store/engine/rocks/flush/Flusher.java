@@ -79,7 +79,7 @@ public final class Flusher implements AutoCloseable {
     this.buffers = new BufferPool(bufferBytes);
     this.durable = written.get();
     this.reached = ReachFile.settle(database, durable.position());
-    this.open = buffers.take(this::freeLater);
+    this.open = buffers.take(0, this::freeLater);
   }
 
   public TxId flushed() {
@@ -112,7 +112,11 @@ public final class Flusher implements AutoCloseable {
    */
   public void advance() {
     double fullness = open.fullness(clock.millis());
-    if (fullness >= fullAt) {
+    if (open.isClosed() && open.isEmpty()) {
+      open.references().release();
+      open = buffers.take(0, this::freeLater);
+    }
+    if (fullness >= fullAt || open.isClosed()) {
       seal();
     } else if (running != null && running.end.isDone()) {
       finish();
@@ -176,7 +180,7 @@ public final class Flusher implements AutoCloseable {
   private void seal() {
     finish();
     start(new Flush(database, segments, record, ++number, open, states.retain(), written.get()));
-    open = buffers.take(this::freeLater);
+    open = buffers.take(open.rowCount(), this::freeLater);
     fullAt = 1;
   }
 

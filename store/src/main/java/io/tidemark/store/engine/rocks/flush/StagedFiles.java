@@ -90,7 +90,7 @@ public record StagedFiles(long number, List<Column> columns) {
       } catch (IOException e) {
         throw EngineFailures.of(e, database.folder());
       }
-      database.ingest(column, link);
+      database.ingest(column, List.of(link));
     }
     if (!columns.isEmpty()) {
       database.write(new StagedFiles(number, List.of())::put);
@@ -112,7 +112,11 @@ public record StagedFiles(long number, List<Column> columns) {
   }
 
   private Path path(Path folder, Column column) {
-    return folder.resolve(PREFIX + number + "-" + new String(column.storedName(), UTF_8));
+    return folder.resolve(nameOf(number, column));
+  }
+
+  static String nameOf(long number, Column column) {
+    return PREFIX + number + "-" + new String(column.storedName(), UTF_8);
   }
 
   private static StagedFiles decode(byte[] record) {

@@ -41,7 +41,7 @@ final class GapScan {
           this::scanStored, column, range.between(reached, gap.range().start()), cache, finder);
       if (finder.wanted) {
         finder.renews |= gap.serial() < layers.serial();
-        layers.scanSince(gap.serial(), column, gap.range(), finder);
+        layers.scanSince(gap.serial(), gap.range(), finder);
       }
       if (!finder.wanted) {
         break;

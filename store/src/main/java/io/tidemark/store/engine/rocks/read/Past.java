@@ -1,14 +1,14 @@
 package io.tidemark.store.engine.rocks.read;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.buffer.Layer;
-import io.tidemark.store.engine.rocks.buffer.RowCursor;
-import io.tidemark.store.engine.rocks.undo.RowHistory;
 import io.tidemark.store.engine.rocks.undo.UndoBlock;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import java.util.ArrayDeque;
@@ -18,6 +18,8 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +43,19 @@ final class Past {
     if (current != null && current.seqno() <= seqno) {
       return current;
     }
+    YoungSearch young = new YoungSearch(key);
+    state.readYoungHistory(seqno, young);
+    return young.isDecided ? young.value : getFlushed(key, current, young.earliest);
+  }
+
+  /** Searches the runs that are in files, for a key that was written at {@code writtenAt}. */
+  private @Nullable Versioned getFlushed(byte[] key, @Nullable Versioned current, long writtenAt) {
     long newest = current == null ? 0 : current.seqno();
     Deque<UndoRun> runs = new ArrayDeque<>(runsToUndo(UndoRun.spaceBit(key), newest));
+    runs.removeIf(UndoRun::young);
+    if (prunes) {
+      dropAfter(runs, writtenAt);
+    }
     // A busy key is found in the first runs. A quiet one is found by going back from write to
     // write.
     for (boolean back = true; !runs.isEmpty(); back = !back) {
@@ -72,6 +85,9 @@ final class Past {
     ScanSlice slice = ScanSlice.read(state, range, mostRows, seqno);
     long spaces = spacesOf(slice.covers().from(), slice.covers().to());
     List<UndoRun> runs = new ArrayList<>(runsToUndo(spaces, slice.newestLeftOut()));
+    if (runs.removeIf(UndoRun::young)) {
+      state.readYoungHistory(seqno, top -> collectYoung(top, slice));
+    }
     // If keys were deleted in descending order, each run would displace all that the slice holds.
     // In a random order, only a logarithmic number of them do.
     Collections.shuffle(runs, new Random(seqno));
@@ -95,8 +111,11 @@ final class Past {
     if (value != null) {
       found.add(new Revision(value.version(), value.bytes()));
     }
+    state.readYoungHistory(oldest.seqno(), top -> collectYoungRevisions(top, key, found));
     List<UndoRun> runs =
-        state.runs().stream().filter(run -> run.last().seqno() > oldest.seqno()).toList();
+        state.runs().stream()
+            .filter(run -> !run.young() && run.last().seqno() > oldest.seqno())
+            .toList();
     for (int i = runs.size() - 1;
         i >= 0 && !found.isCompleteFrom(runs.get(i).last().seqno());
         i--) {
@@ -106,6 +125,22 @@ final class Past {
       }
     }
     return found.newestFirst();
+  }
+
+  private void collectYoungRevisions(Layer top, byte[] key, NewestRevisions found) {
+    BufferedRow row = top.find(key, KeyHash.of(key));
+    if (row == null) {
+      return;
+    }
+    for (boolean more = row.goBackTo(seqno); more && !found.isCompleteFrom(row.seqno()); ) {
+      Bytes value = row.isDelete() ? null : row.copyState().bytes();
+      Revision revision = new Revision(new TxId(row.term(), row.seqno()), value);
+      more = row.toOlder();
+      // A delete with no state before it found nothing to delete.
+      if (more || value != null) {
+        found.add(revision);
+      }
+    }
   }
 
   /** Goes back through a key's blocks in one band, until no older revision could be kept. */
@@ -127,21 +162,7 @@ final class Past {
   /** The one block of a band that can hold a key's state at a sequence number. */
   private UndoBlock blockOf(UndoRun run, int band, byte[] key, long atSeqno) {
     UndoBlock block = new UndoBlock();
-    if (!run.changes(UndoRun.spaceBit(key), band)) {
-      return block;
-    }
-    if (run.young()) {
-      state.readLayerOf(
-          run,
-          layer -> {
-            BufferedRow row = layer.find(key);
-            if (row != null) {
-              byte[] bytes = RowHistory.blockAt(row, atSeqno);
-              state.work().undoBytes.add(bytes.length);
-              block.open(bytes);
-            }
-          });
-    } else {
+    if (run.changes(UndoRun.spaceBit(key), band)) {
       run.scan(
           state,
           band,
@@ -190,21 +211,26 @@ final class Past {
     return needed.reversed();
   }
 
-  private void collectYoung(Layer layer, ScanSlice slice) {
-    UndoBlock block = new UndoBlock();
-    boolean reverse = slice.covers().reverse();
-    for (RowCursor row = layer.cursor(slice.covers());
-        row != null && row.isValid() && (row.compareKey(slice.covers().end()) < 0) != reverse;
-        row.next()) {
-      collect(block, RowHistory.blockAt(row, seqno), slice);
-    }
+  private void collectYoung(Layer top, ScanSlice slice) {
+    Predicate<BufferedRow> collector =
+        row -> {
+          if ((row.compareKey(slice.covers().end()) < 0) == slice.covers().reverse()) {
+            return false;
+          }
+          if (goesBackToVersion(row) && !row.isDelete()) {
+            slice.addUnsorted(row.array(), row.keyLength(), row.copyState());
+          }
+          return true;
+        };
+    state.layers().forEachRow(top.buffer(), slice.covers(), collector);
+  }
+
+  /** Whether a row covers this version, as an undo record would. It is then on that state. */
+  private boolean goesBackToVersion(BufferedRow row) {
+    return row.seqno() > seqno && row.goBackTo(seqno);
   }
 
   private void collect(UndoRun run, int band, ScanSlice slice) {
-    if (run.young()) {
-      state.readLayerOf(run, layer -> collectYoung(layer, slice));
-      return;
-    }
     UndoBlock block = new UndoBlock();
     byte[] start = slice.covers().start();
     boolean reverse = slice.covers().reverse();
@@ -254,5 +280,30 @@ final class Past {
       }
     }
     return -1L;
+  }
+
+  /** Looks for one key's state at this version in the write buffers. */
+  private final class YoungSearch implements Consumer<Layer> {
+    private final byte[] key;
+    boolean isDecided;
+    @Nullable Versioned value;
+
+    /** The earliest write after this version that it has met. */
+    long earliest = Long.MAX_VALUE;
+
+    YoungSearch(byte[] key) {
+      this.key = key;
+    }
+
+    @Override
+    public void accept(Layer top) {
+      BufferedRow row = isDecided ? null : top.find(key, KeyHash.of(key));
+      if (row != null && goesBackToVersion(row)) {
+        isDecided = true;
+        value = row.isDelete() ? null : row.copyState();
+      } else if (row != null && row.seqno() > seqno) {
+        earliest = row.seqno();
+      }
+    }
   }
 }

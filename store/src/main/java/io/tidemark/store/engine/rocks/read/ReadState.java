@@ -14,6 +14,7 @@ import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.buffer.Layers;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
+import io.tidemark.store.engine.rocks.cache.CacheWriter;
 import io.tidemark.store.engine.rocks.cache.HotCache;
 import io.tidemark.store.engine.rocks.cache.LargeValueCache;
 import io.tidemark.store.engine.rocks.db.Column;
@@ -31,7 +32,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +89,7 @@ public final class ReadState implements RecordSource {
     this.position = position;
     this.runs = runs;
     List<RefCount> parts = new ArrayList<>(List.of(stored.references));
-    layers.buffers().forEach(buffer -> parts.add(buffer.references()));
+    layers.tops().forEach(top -> parts.add(top.buffer().references()));
     parts.forEach(
         part -> Check.that(part.tryRetain(), "a state's parts are held", position, parts.size()));
     this.references = new RefCount(() -> parts.forEach(RefCount::release));
@@ -116,31 +116,37 @@ public final class ReadState implements RecordSource {
     references.release();
   }
 
+  /** Writes this state's buffers through the caches; or null if they hold only loaded rows. */
+  public @Nullable CacheWriter cacheWriter() {
+    return position.seqno() > storedSeqno
+        ? new CacheWriter(hot, shared.large, position.seqno())
+        : null;
+  }
+
   public @Nullable Versioned get(byte[] key) {
-    Column column = Column.ofKey(key);
-    if (column == Column.SMALL && takes(Shortcut.HOT_CACHE)) {
-      return getSmall(key);
-    }
-    if (column == Column.LARGE && takes(Shortcut.LARGE_VALUE_CACHE)) {
-      return getLarge(key);
-    }
-    if (Frontiers.covers(column) && takes(Shortcut.FRONTIERS) && frontiers.provesAbsent(key)) {
-      return null;
-    }
-    byte[] stored = read(column, key);
-    return stored == null ? null : StoredValue.decode(stored);
+    return get(key, true);
+  }
+
+  /** The same for a value that is about to be replaced, which no cache should take in. */
+  public @Nullable Versioned getReplaced(byte[] key) {
+    return get(key, false);
   }
 
   /** See {@link io.tidemark.store.engine.View#cached}. */
   @Nullable Versioned cached(byte[] key) {
-    Versioned cached =
-        Column.ofKey(key) == Column.SMALL && takes(Shortcut.HOT_CACHE)
-            ? hot.get(key, KeyHash.of(key), position.seqno())
-            : null;
-    if (cached == null) {
+    Versioned known = null;
+    if (Column.ofKey(key) == Column.SMALL) {
+      retainForRead();
+      try {
+        known = inMemory(Column.SMALL, key, KeyHash.of(key));
+      } finally {
+        release();
+      }
+    }
+    if (known == null) {
       throw new NotInMemory();
     }
-    return cached.seqno() == HotCache.ABSENT.seqno() ? null : cached;
+    return ifPresent(known);
   }
 
   @Override
@@ -165,55 +171,43 @@ public final class ReadState implements RecordSource {
     for (int i = 0; i < keys.length; i++) {
       hashes[i] = KeyHash.of(keys[i]);
     }
-    hot.prefetch(hashes);
     var values = new @Nullable Versioned[keys.length];
     List<Integer> cold = new ArrayList<>();
-    for (int i = 0; i < keys.length; i++) {
-      if (Column.ofKey(keys[i]) != Column.SMALL || !takes(Shortcut.HOT_CACHE)) {
-        values[i] = get(keys[i]);
-        continue;
+    retainForRead();
+    try {
+      layers.prefetch(hashes);
+      hot.prefetch(hashes);
+      for (int i = 0; i < keys.length; i++) {
+        if (Column.ofKey(keys[i]) != Column.SMALL) {
+          values[i] = get(keys[i]);
+          continue;
+        }
+        Versioned known = inMemory(Column.SMALL, keys[i], hashes[i]);
+        if (known == null) {
+          cold.add(i);
+        } else {
+          values[i] = ifPresent(known);
+        }
       }
-      Versioned cached = hot.get(keys[i], hashes[i], position.seqno());
-      if (cached == null) {
-        cold.add(i);
-      } else if (cached.seqno() != HotCache.ABSENT.seqno()) {
-        values[i] = cached;
+      if (!cold.isEmpty()) {
+        readCold(keys, hashes, cold, values);
       }
-    }
-    if (!cold.isEmpty()) {
-      readSmall(
-          keys,
-          cold,
-          (stored, i) -> {
-            hot.fill(keys[i], hashes[i], stored, position.seqno());
-            values[i] = StoredValue.decode(stored);
-          });
+    } finally {
+      release();
     }
     return values;
   }
 
-  /** Gives the stored value and the index of each wanted key that exists. */
-  private void readSmall(byte[][] keys, List<Integer> wanted, ObjIntConsumer<byte[]> found) {
-    List<Integer> inFiles = new ArrayList<>();
-    retainForRead();
-    try {
-      for (int i : wanted) {
-        BufferedRow recent = layers.find(Column.SMALL, keys[i]);
-        if (recent == null) {
-          inFiles.add(i);
-        } else if (!recent.isDelete()) {
-          found.accept(recent.copyValue(), i);
-        }
+  /** Reads the values of the wanted small keys from the files. */
+  private void readCold(
+      byte[][] keys, long[] hashes, List<Integer> wanted, @Nullable Versioned[] values) {
+    var found = snapshot.getAll(Column.SMALL, Lists.transform(wanted, i -> keys[i])).iterator();
+    for (int i : wanted) {
+      byte[] stored = found.next();
+      if (stored != null) {
+        fill(Column.SMALL, keys[i], hashes[i], stored);
+        values[i] = StoredValue.decode(stored);
       }
-      var stored = snapshot.getAll(Column.SMALL, Lists.transform(inFiles, i -> keys[i]));
-      for (int at = 0; at < stored.size(); at++) {
-        byte[] value = stored.get(at);
-        if (value != null) {
-          found.accept(value, inFiles.get(at));
-        }
-      }
-    } finally {
-      release();
     }
   }
 
@@ -235,11 +229,18 @@ public final class ReadState implements RecordSource {
         : snapshot.tableBytes(column, List.of(section.range()));
   }
 
-  /** Shows the layer that holds a young run, whose rows may be read only during the call. */
-  void readLayerOf(UndoRun young, Consumer<Layer> reader) {
+  /**
+   * Shows the newest layer of each buffer that holds history from after a sequence number, newest
+   * first. Its rows may be read only during the call.
+   */
+  void readYoungHistory(long afterSeqno, Consumer<Layer> reader) {
     retainForRead();
     try {
-      reader.accept(layers.endingAt(young.last().seqno()));
+      for (Layer top : layers.tops()) {
+        if (top.lastSeqno() > afterSeqno && !top.buffer().isSpilled()) {
+          reader.accept(top);
+        }
+      }
     } finally {
       release();
     }
@@ -307,45 +308,61 @@ public final class ReadState implements RecordSource {
     return column == Column.UNDO ? snapshot.live() : snapshot;
   }
 
-  private @Nullable Versioned getLarge(byte[] key) {
-    long hash = KeyHash.of(key);
-    Versioned cached = shared.large.get(key, hash, position.seqno());
-    byte[] stored = cached == null ? read(Column.LARGE, key) : null;
-    if (stored == null) {
-      return cached;
-    }
-    shared.large.fill(key, hash, stored, position.seqno());
-    return StoredValue.decode(stored);
-  }
-
-  private @Nullable Versioned getSmall(byte[] key) {
-    long hash = KeyHash.of(key);
-    Versioned cached = hot.get(key, hash, position.seqno());
-    if (cached != null) {
-      return cached.seqno() == HotCache.ABSENT.seqno() ? null : cached;
-    }
-    byte[] stored = read(Column.SMALL, key);
-    if (stored == null) {
+  private @Nullable Versioned get(byte[] key, boolean fillsCache) {
+    Column column = Column.ofKey(key);
+    if (Frontiers.covers(column) && takes(Shortcut.FRONTIERS) && frontiers.provesAbsent(key)) {
       return null;
     }
-    hot.fill(key, hash, stored, position.seqno());
-    return StoredValue.decode(stored);
-  }
-
-  private byte @Nullable [] read(Column column, byte[] key) {
+    long hash = KeyHash.of(key);
     retainForRead();
     try {
-      if (column == Column.RECORD && Stamp.seqno(key, key.length) > recordFiles().after()) {
-        return recordFiles().get(key, position.seqno());
-      }
-      BufferedRow recent = layers.find(column, key);
-      if (recent == null) {
-        return column == Column.RECORD ? segments.get(snapshot, key) : snapshot.get(column, key);
-      }
-      return recent.isDelete() ? null : recent.copyValue();
+      Versioned known = inMemory(column, key, hash);
+      return known == null ? inFiles(column, key, hash, fillsCache) : ifPresent(known);
     } finally {
       release();
     }
+  }
+
+  /**
+   * What the buffers or else a cache say: a value, {@link HotCache#ABSENT}, or null for nothing.
+   */
+  private @Nullable Versioned inMemory(Column column, byte[] key, long hash) {
+    BufferedRow recent = layers.find(key, hash);
+    if (recent != null) {
+      return recent.isDelete() ? HotCache.ABSENT : recent.copyState();
+    }
+    if (column == Column.SMALL && takes(Shortcut.HOT_CACHE)) {
+      return hot.get(key, hash, position.seqno());
+    }
+    return column == Column.LARGE && takes(Shortcut.LARGE_VALUE_CACHE)
+        ? shared.large.get(key, hash, position.seqno())
+        : null;
+  }
+
+  private @Nullable Versioned inFiles(Column column, byte[] key, long hash, boolean fillsCache) {
+    byte[] stored = column == Column.RECORD ? recordRow(key) : snapshot.get(column, key);
+    if (stored != null && fillsCache) {
+      fill(column, key, hash, stored);
+    }
+    return stored == null ? null : StoredValue.decode(stored);
+  }
+
+  private byte @Nullable [] recordRow(byte[] key) {
+    return Stamp.seqno(key, key.length) > recordFiles().after()
+        ? recordFiles().get(key, position.seqno())
+        : segments.get(snapshot, key);
+  }
+
+  private void fill(Column column, byte[] key, long hash, byte[] stored) {
+    if (column == Column.SMALL) {
+      hot.fill(key, hash, stored, position.seqno());
+    } else if (column == Column.LARGE) {
+      shared.large.fill(key, hash, stored, position.seqno());
+    }
+  }
+
+  private static @Nullable Versioned ifPresent(Versioned known) {
+    return known.seqno() == HotCache.ABSENT.seqno() ? null : known;
   }
 
   /** Keeps the snapshot alive even if another thread closes the view in the middle of a read. */

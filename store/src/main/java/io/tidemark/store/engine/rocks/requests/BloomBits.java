@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.requests;
 
 import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.Platform;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -16,9 +17,13 @@ final class BloomBits implements AutoCloseable {
   private static final VarHandle WORD = ValueLayout.JAVA_LONG.varHandle();
   private static final int PAGE_BYTES = 4096;
   private static final int MOST_KEYS_PER_BYTE = 4;
+  private static final int PREFETCHED_KEYS = 128;
 
   private final Arena arena = Arena.ofShared();
   private final MemorySegment words;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
+  private long prefetchSink;
 
   BloomBits(long bytes) {
     words = Platform.untouched(bytes / Long.BYTES * Long.BYTES, Long.BYTES, arena);
@@ -35,6 +40,21 @@ final class BloomBits implements AutoCloseable {
 
   void add(long hash) {
     long _ = (long) WORD.getAndBitwiseOr(words, offsetOf(hash), bitsOf(hash));
+  }
+
+  /** Plain reads wait for memory side by side, which atomic writes cannot, so it reads first. */
+  void addAll(TableWrites keys) {
+    long[] offsets = new long[PREFETCHED_KEYS];
+    for (int from = 0; from < keys.keyCount(); from += PREFETCHED_KEYS) {
+      int count = Math.min(PREFETCHED_KEYS, keys.keyCount() - from);
+      for (int i = 0; i < count; i++) {
+        offsets[i] = offsetOf(keys.hash(from + i));
+      }
+      prefetch(offsets, count);
+      for (int i = 0; i < count; i++) {
+        add(keys.hash(from + i));
+      }
+    }
   }
 
   /** False only if the hash has not been added. */
@@ -61,6 +81,14 @@ final class BloomBits implements AutoCloseable {
   @Override
   public void close() {
     arena.close();
+  }
+
+  private void prefetch(long[] offsets, int count) {
+    long bits = 0;
+    for (int i = 0; i < count; i++) {
+      bits ^= words.get(ValueLayout.JAVA_BYTE, offsets[i]);
+    }
+    prefetchSink ^= bits;
   }
 
   private long offsetOf(long hash) {

@@ -40,16 +40,7 @@ public final class FamilyFilter implements AutoCloseable {
 
   /** Call it before the keys' write is published. */
   void addAll(TableWrites keys) {
-    for (int from = 0; from < keys.keyCount(); from += Long.SIZE) {
-      // Plain reads wait for memory side by side, which atomic writes cannot.
-      long lacking = 0;
-      for (int key = from; key < Math.min(from + Long.SIZE, keys.keyCount()); key++) {
-        lacking |= bits.mayHold(keys.hash(key)) ? 0 : 1L << (key - from);
-      }
-      for (; lacking != 0; lacking &= lacking - 1) {
-        bits.add(keys.hash(from + Long.numberOfTrailingZeros(lacking)));
-      }
-    }
+    bits.addAll(keys);
   }
 
   boolean provesAbsent(byte[] key) {

@@ -81,9 +81,7 @@ public final class Frontiers {
   public void raise(TableWrites keys, AtomicWrites writes) {
     switch (keys.column()) {
       case DATED -> {
-        for (int key = 0; key < keys.keyCount(); key++) {
-          recentRequests.add(keys.copyKey(key), keys.hash(key));
-        }
+        recentRequests.addAll(keys);
         recentRequests.put(writes);
       }
       case UNDATED -> undated.addAll(keys);

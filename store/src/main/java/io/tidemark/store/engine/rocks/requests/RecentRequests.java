@@ -4,7 +4,7 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.RequestKeys;
-import io.tidemark.store.engine.rocks.buffer.KeyFilter;
+import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
@@ -26,6 +26,8 @@ final class RecentRequests {
 
   /** Part of the stored format, as {@link #groupOf} is. */
   private static final int GROUPS = 256;
+
+  private static final int PREFETCHED_KEYS = 128;
 
   private static final class Span {
     /** For each group, one more than the latest date that was written before the span. */
@@ -56,15 +58,28 @@ final class RecentRequests {
     this.spans = new Spans(first, first);
   }
 
-  /** Takes a key with its {@link KeyHash}. */
-  void add(byte[] key, long hash) {
+  void addAll(TableWrites keys) {
+    ByteWriter copy = new ByteWriter(256);
+    for (int key = 0; key < keys.keyCount(); key++) {
+      if (key % PREFETCHED_KEYS == 0) {
+        int to = Math.min(key + PREFETCHED_KEYS, keys.keyCount());
+        spans.newer.filter.prefetch(keys, key, to);
+        keys.prefetch(key, to);
+      }
+      keys.copyKey(key, copy);
+      add(copy.array(), copy.size(), keys.hash(key));
+    }
+  }
+
+  /** Takes the key at the start of an array, with its {@link KeyHash}. */
+  void add(byte[] key, int length, long hash) {
     if (spans.newer.keys == SPAN_KEYS) {
       spans = new Spans(spans.newer, new Span(newFrom));
     }
     Span span = spans.newer;
     span.filter.add(hash);
     span.keys++;
-    int group = groupOf(key);
+    int group = groupOf(key, length);
     newFrom[group] = Math.max(newFrom[group], RequestKeys.dateOf(key) + 1);
   }
 
@@ -80,14 +95,14 @@ final class RecentRequests {
   boolean provesAbsent(byte[] key) {
     Spans now = spans;
     long hash = KeyHash.of(key);
-    return RequestKeys.dateOf(key) >= now.older.newFrom[groupOf(key)]
+    return RequestKeys.dateOf(key) >= now.older.newFrom[groupOf(key, key.length)]
         && !now.older.filter.mayHold(hash)
         && !now.newer.filter.mayHold(hash);
   }
 
-  private static int groupOf(byte[] key) {
+  private static int groupOf(byte[] key, int length) {
     int hash = 0;
-    for (int i = RequestKeys.DATED_CALLER_OFFSET; i < key.length; i++) {
+    for (int i = RequestKeys.DATED_CALLER_OFFSET; i < length; i++) {
       hash = 31 * hash + key[i];
     }
     return Math.floorMod(hash, GROUPS);

@@ -7,6 +7,7 @@ import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import java.lang.invoke.VarHandle;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,7 @@ public final class RememberedFilter implements AutoCloseable {
       bits = new BloomBits(bytes);
     }
 
-    synchronized void add(int keysGeneration, long hash) {
+    synchronized void add(int keysGeneration, Consumer<BloomBits> adding) {
       if (keysGeneration > generation) {
         if (generation != NO_GENERATION) {
           generation = EMPTYING;
@@ -43,7 +44,7 @@ public final class RememberedFilter implements AutoCloseable {
         generation = keysGeneration;
       }
       if (keysGeneration == generation) {
-        bits.add(hash);
+        adding.accept(bits);
       }
     }
 
@@ -79,14 +80,12 @@ public final class RememberedFilter implements AutoCloseable {
   /** Call it before the keys' write is published. */
   void addAll(TableWrites keys) {
     int generation = RememberedKeys.generationOf(keys.prefix());
-    for (int key = 0; key < keys.keyCount(); key++) {
-      halfOf(generation).add(generation, keys.hash(key));
-    }
+    halfOf(generation).add(generation, bits -> bits.addAll(keys));
   }
 
   void add(byte[] key) {
     int generation = RememberedKeys.generationOf(key);
-    halfOf(generation).add(generation, KeyHash.of(key));
+    halfOf(generation).add(generation, bits -> bits.add(KeyHash.of(key)));
   }
 
   boolean provesAbsent(byte[] key) {

@@ -4,7 +4,7 @@ import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
-import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.Database;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,42 +12,42 @@ import org.jspecify.annotations.Nullable;
  * Makes one run of a buffer's young runs as it is flushed, so that a reader visits few runs however
  * often the drain wrote.
  */
-public final class UndoMerge {
+public final class UndoMerge implements AutoCloseable {
   private final List<UndoRun> young;
-  private final AtomicWrites writes;
+  private final UndoFiles files;
   private final UndoRunWriter writer;
 
-  /**
-   * Takes all runs up to the buffer's end. A spilled run begins a buffer, so the young are last.
-   */
-  public UndoMerge(List<UndoRun> all, AtomicWrites writes) {
+  /** Takes all runs up to the buffer's end. It has no young ones if it was loaded or spilled. */
+  public UndoMerge(List<UndoRun> all, Database database, String fileName) {
     int older = (int) all.stream().filter(run -> !run.young()).count();
     this.young = all.subList(older, all.size());
     Check.that(young.stream().allMatch(UndoRun::young), "no spilled run follows a young one");
-    this.writes = writes;
+    this.files = new UndoFiles(database, fileName);
     TxId last = all.isEmpty() ? TxId.ZERO : all.getLast().last();
     long span = last.seqno() - (older == 0 ? 0 : all.get(older - 1).last().seqno());
-    this.writer =
-        new UndoRunWriter(last, span, 0, (key, block) -> writes.put(Column.UNDO, key, block));
+    this.writer = new UndoRunWriter(last, span, 0, files::add);
   }
 
-  /** Takes the buffer's rows in key order, and each key's oldest first. */
+  /** Takes the buffer's rows in key order, each on its newest state, and leaves it there. */
   public void add(BufferedRow row) {
-    if (row.historyLength() > 0) {
-      int offset = row.keyLength() + row.valueLength();
-      writer.add(row.array(), row.keyLength(), row.array(), offset, row.historyLength());
+    if (!young.isEmpty()) {
+      writer.add(null, row);
     }
   }
 
   /** Lists and returns the run that replaces the young ones, if there were any. */
-  public @Nullable UndoRun finish() {
+  public @Nullable UndoRun finish(AtomicWrites writes) {
     if (young.isEmpty()) {
       return null;
     }
-    long deletedSpaces =
-        young.stream().mapToLong(UndoRun::deletedSpaces).reduce(0, (a, b) -> a | b);
-    UndoRun merged = writer.finish(young.getLast().millis(), deletedSpaces);
+    UndoRun merged = writer.finish(young.getLast().millis());
+    files.ingest();
     merged.put(writes);
     return merged;
+  }
+
+  @Override
+  public void close() {
+    files.close();
   }
 }

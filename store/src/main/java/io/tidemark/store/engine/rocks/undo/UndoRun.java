@@ -6,6 +6,7 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -51,6 +52,20 @@ public record UndoRun(
     return 1L << ((hash * 0x9E3779B1) >>> 26);
   }
 
+  /** The young run of a drain that has written to these tables. */
+  public static UndoRun ofDrain(TxId last, long millis, List<TableWrites> tables) {
+    long bytes = 0;
+    long changed = 0;
+    long deleted = 0;
+    for (TableWrites table : tables) {
+      long bit = table.replacedBytes() > 0 ? spaceBit(table.prefix()) : 0;
+      bytes += table.replacedBytes();
+      changed |= bit;
+      deleted |= table.hasDeletes() ? bit : 0;
+    }
+    return new UndoRun(last, 0, millis, bytes, List.of(changed), deleted, true);
+  }
+
   public static List<UndoRun> readAll(RecordReader reading) {
     List<UndoRun> runs = new ArrayList<>();
     reading.scanMeta(MetaKey.UNDO_RUN, (_, value) -> runs.add(decode(new ByteReader(value))));
@@ -63,6 +78,10 @@ public record UndoRun(
         .put((byte) band)
         .put(key)
         .array();
+  }
+
+  static int bandOfBlock(byte[] blockKey) {
+    return blockKey[Long.BYTES];
   }
 
   /**
@@ -89,7 +108,7 @@ public record UndoRun(
     return band;
   }
 
-  /** Whether it has yet to be flushed. It then has no blocks, only each {@link RowHistory}. */
+  /** Whether it has yet to be flushed. Its records are then the rows of a write buffer. */
   public boolean young() {
     return span == 0;
   }

@@ -3,7 +3,7 @@ package io.tidemark.store.engine.rocks.buffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.Versioned;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,6 +13,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class KeySortTest {
+  private final RowBlock block = new RowBlock();
+
   @Test
   void keysComeOutInUnsignedOrderAndEqualOnesKeepTheirs() {
     Random random = new Random(1);
@@ -39,11 +41,26 @@ class KeySortTest {
     }
   }
 
-  private static int store(RowMemory memory, byte[] key, byte value) {
-    ByteWriter row = new ByteWriter(16);
-    int start = row.skip(BufferedRow.HEADER_BYTES);
-    row.put(key, 0, key.length).putByte(value);
-    BufferedRow.putHeader(row.array(), start, key.length, 1, 0);
-    return memory.store(row.array(), row.size());
+  @Test
+  void aKeyThatAloneDiffersInSomeBitOrInItsLengthIsSortedAmongMany() {
+    RowMemory memory = new RowMemory(4096);
+    int[] rows = new int[20_000];
+    Arrays.setAll(rows, i -> store(memory, Bytes.ofLong(i).array(), (byte) 0));
+    int greatest = store(memory, Bytes.ofLong(1L << 50).array(), (byte) 0);
+    int least = store(memory, new byte[7], (byte) 0);
+    rows[1001] = greatest;
+    rows[2001] = least;
+
+    new KeySort(memory.segment(), rows, 0).finish();
+
+    assertThat(rows).startsWith(least).endsWith(greatest);
+    assertThat(Arrays.copyOfRange(rows, 1, rows.length - 1)).isSorted();
+    memory.free();
+  }
+
+  private int store(RowMemory memory, byte[] key, byte value) {
+    block.clear();
+    block.add(key, new Versioned(1, 1, new byte[] {value}));
+    return block.storeRow(0, memory);
   }
 }

@@ -108,7 +108,7 @@ class RecentRequestsTest {
   }
 
   private static void add(RecentRequests recent, byte[] key) {
-    recent.add(key, KeyHash.of(key));
+    recent.add(key, key.length, KeyHash.of(key));
   }
 
   private static byte[] undated(int number) {
