@@ -30,15 +30,12 @@ paths:
         - $ref: "#/components/parameters/IdempotencyKey"
         - $ref: "#/components/parameters/FirstAttempt"
       requestBody:
+        required: true
+        description: The value, which is any bytes. A generated client takes text here, and any bytes in `commit`.
         content:
-          application/octet-stream: {example: hello}
-      responses: &written
-        "200":
-          description: The write has an ID.
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Write"}
-        default: {$ref: "#/components/responses/Error"}
+          # With `format: binary`, OpenAPI Generator's Java client sends a file's name, not its bytes.
+          application/octet-stream: {schema: {type: string}, example: hello}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
     get:
       operationId: get
       summary: Reads a key. One that is absent gives 404, with `as_of`.
@@ -61,13 +58,13 @@ paths:
                   version: {$ref: "#/components/schemas/TxId"}
                   as_of: {$ref: "#/components/schemas/TxId"}
                   committed: {$ref: "#/components/schemas/Committed"}
-            application/octet-stream: {}
+            application/octet-stream: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: delete
       summary: Deletes a key.
       parameters: *writing
-      responses: *written
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
 
   /v1/call/{procedure}:
     post:
@@ -84,7 +81,7 @@ paths:
           application/json:
             schema: {description: The procedure's arguments.}
             example: {from: north/payroll, to: south/alice, amount: 12500, currency: EUR}
-      responses: *written
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
 
   /v1/commit:
     post:
@@ -103,7 +100,7 @@ paths:
                 - {table: notes, key: YQ==, put: bmV3}
                 - {table: notes, key: Yg==, delete: true}
                 - {table: notes, key: bg==, add: {delta: 5, min: 0, max: 100}}
-      responses: *written
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
 
   /v1/request/{request_id}:
     get:
@@ -112,7 +109,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Numbers"
         - $ref: "#/components/parameters/RequestId"
-      responses: *written
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
 
   /v1/request/{request_id}/cancel:
     post:
@@ -122,7 +119,7 @@ paths:
         - $ref: "#/components/parameters/Numbers"
         - $ref: "#/components/parameters/RequestId"
         - $ref: "#/components/parameters/FirstAttempt"
-      responses: *written
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
 
   /v1/tx/{txid}:
     get:
@@ -344,7 +341,7 @@ paths:
     get:
       operationId: feed
       summary: Follows committed transactions in ID order.
-      parameters:
+      parameters: &following
         - name: after
           in: query
           description: The `through` of the last page. Without it, the feed starts now.
@@ -363,12 +360,25 @@ paths:
               schema: {$ref: "#/components/schemas/FeedPage"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/feed/page:
+    get:
+      operationId: feedPage
+      summary: The feed's next page, for a client that cannot read a stream. It waits a few seconds for a transaction.
+      parameters: *following
+      responses:
+        "200":
+          description: The page, which may be empty. Continue with `after` set to its `through`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/FeedPage"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/ledger/events:
     get:
       operationId: events
       summary: Follows the caller's payments, nettings, holds, limits and closes, in commit order.
       description: Any application that declares events has them under its own name, in place of `ledger`.
-      parameters:
+      parameters: &hearing
         - name: after
           in: query
           description: The `cursor` of the last line, from any node, or a transaction's ID. Without it, the events start now.
@@ -383,6 +393,19 @@ paths:
           content:
             application/x-ndjson:
               schema: {$ref: "#/components/schemas/LedgerEvent"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/ledger/events/page:
+    get:
+      operationId: eventsPage
+      summary: The caller's next events, for a client that cannot read a stream. It waits a few seconds for one.
+      parameters: *hearing
+      responses:
+        "200":
+          description: The events, which may be none. Continue with `after` set to `cursor`.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/EventPage"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/pins:
@@ -509,6 +532,7 @@ paths:
                   at: {$ref: "#/components/schemas/TxId"}
                   digest: {type: string, pattern: "^[0-9a-f]+$"}
                   keys: {type: integer, format: int64}
+                  record_files: {type: array, items: {}, description: "Only of use to `tidemark compare`."}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/backup:
@@ -521,7 +545,7 @@ paths:
         "200":
           description: The backup file.
           content:
-            application/octet-stream: {}
+            application/octet-stream: {schema: {type: string, format: binary}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/archive/sync:
@@ -597,6 +621,495 @@ paths:
         - {name: to, in: query, description: "Without it, the best placed follower.", schema: {type: string}}
       responses: *done
 
+  # The ledger's calls and queries, which ledger.md explains. They use no YAML aliases, since
+  # OpenAPI Generator refuses a file with more than 50.
+  /v1/call/ledger.transfer:
+    post:
+      operationId: ledgerTransfer
+      tags: [ledger]
+      summary: Pays from available funds.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Transfer"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.hold:
+    post:
+      operationId: ledgerHold
+      tags: [ledger]
+      summary: Sets funds aside.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Hold"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.capture:
+    post:
+      operationId: ledgerCapture
+      tags: [ledger]
+      summary: Pays all or part of a hold.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Capture"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.release:
+    post:
+      operationId: ledgerRelease
+      tags: [ledger]
+      summary: Gives back what is left of a hold.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.expire:
+    post:
+      operationId: ledgerExpire
+      tags: [ledger]
+      summary: Gives back a hold whose time has passed.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Release"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.net:
+    post:
+      operationId: ledgerNet
+      tags: [ledger]
+      summary: Applies all legs or none.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Netting"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.batch:
+    post:
+      operationId: ledgerBatch
+      tags: [ledger]
+      summary: Runs several calls, all or none.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Batch"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.open:
+    post:
+      operationId: ledgerOpen
+      tags: [ledger]
+      summary: Opens accounts, all or none.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Open"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.check_open:
+    post:
+      operationId: ledgerCheckOpen
+      tags: [ledger]
+      summary: Says which accounts an `open` would conflict with.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Open"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.amend:
+    post:
+      operationId: ledgerAmend
+      tags: [ledger]
+      summary: Replaces accounts' details.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Amend"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.grant:
+    post:
+      operationId: ledgerGrant
+      tags: [ledger]
+      summary: Lets another member or an application use accounts.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Grant"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.fund:
+    post:
+      operationId: ledgerFund
+      tags: [ledger]
+      summary: Brings money in.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Fund"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.defund:
+    post:
+      operationId: ledgerDefund
+      tags: [ledger]
+      summary: Takes money out.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Fund"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.limit:
+    post:
+      operationId: ledgerLimit
+      tags: [ledger]
+      summary: Sets an account's credit.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CreditLimit"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.freeze:
+    post:
+      operationId: ledgerFreeze
+      tags: [ledger]
+      summary: Stops or allows a bank's debits.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Freeze"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.policy:
+    post:
+      operationId: ledgerPolicy
+      tags: [ledger]
+      summary: Names the procedure that can decline members' payments.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Policy"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.cutoff:
+    post:
+      operationId: ledgerCutoff
+      tags: [ledger]
+      summary: Declines members' payments from a time on.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Cutoff"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/call/ledger.close:
+    post:
+      operationId: ledgerClose
+      tags: [ledger]
+      summary: Ends the cycle.
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/FirstAttempt"
+        - $ref: "#/components/parameters/Wait"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Close"}}}}
+      responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
+
+  /v1/query/ledger.account:
+    post:
+      operationId: ledgerAccount
+      tags: [ledger]
+      summary: One account's funds and details.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AccountQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/AccountAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.balances:
+    post:
+      operationId: ledgerBalances
+      tags: [ledger]
+      summary: A bank's accounts.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/HoldingsQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/BalancesAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.placed_holds:
+    post:
+      operationId: ledgerPlacedHolds
+      tags: [ledger]
+      summary: The open holds on a bank's accounts.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/HoldingsQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/PlacedHoldsAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.holds:
+    post:
+      operationId: ledgerHolds
+      tags: [ledger]
+      summary: The first open holds in a bank's favour.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BankQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/HoldsAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.positions:
+    post:
+      operationId: ledgerPositions
+      tags: [ledger]
+      summary: A bank's position in each currency.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/BankQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/PositionsAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.liquidity:
+    post:
+      operationId: ledgerLiquidity
+      tags: [ledger]
+      summary: Each bank's funds, summed over its accounts.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/LiquidityQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/LiquidityAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.cycle:
+    post:
+      operationId: ledgerCycle
+      tags: [ledger]
+      summary: A closed cycle, with each bank's gain.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CycleQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/CycleAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.cycles:
+    post:
+      operationId: ledgerCycles
+      tags: [ledger]
+      summary: The closed cycles, newest first.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CyclesQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/CyclesAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.payment:
+    post:
+      operationId: ledgerPayment
+      tags: [ledger]
+      summary: One payment.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/PaymentAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.payments:
+    post:
+      operationId: ledgerPayments
+      tags: [ledger]
+      summary: The payments from one bank to another.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/PaymentsQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/PaymentsAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.ended_holds:
+    post:
+      operationId: ledgerEndedHolds
+      tags: [ledger]
+      summary: How the holds between two banks ended.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/EndedHoldsQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/EndedHoldsAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.nettings:
+    post:
+      operationId: ledgerNettings
+      tags: [ledger]
+      summary: A bank's legs of nettings.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/NettingsQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/NettingsAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.statement:
+    post:
+      operationId: ledgerStatement
+      tags: [ledger]
+      summary: An account's or a bank's entries.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/StatementQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/StatementAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.check_net:
+    post:
+      operationId: ledgerCheckNet
+      tags: [ledger]
+      summary: What a netting would come to now.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Netting"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/CheckNetAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.banks:
+    post:
+      operationId: ledgerBanks
+      tags: [ledger]
+      summary: The banks that have accounts.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/BanksAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.rules:
+    post:
+      operationId: ledgerRules
+      tags: [ledger]
+      summary: The policy and the cut-off.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/RulesAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/query/ledger.may_spend:
+    post:
+      operationId: ledgerMaySpend
+      tags: [ledger]
+      summary: Whether the caller may debit an account.
+      parameters:
+        - $ref: "#/components/parameters/View"
+        - $ref: "#/components/parameters/At"
+        - $ref: "#/components/parameters/After"
+        - $ref: "#/components/parameters/Numbers"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/AccountQuery"}}}}
+      responses:
+        "200": {description: The answer., content: {application/json: {schema: {$ref: "#/components/schemas/MaySpendAnswer"}}}}
+        default: {$ref: "#/components/responses/Error"}
+
 components:
   securitySchemes:
     certificate:
@@ -624,7 +1137,7 @@ components:
     Numbers:
       name: numbers
       in: query
-      description: Quotes the numbers in `result` and `short`.
+      description: Quotes the numbers in `result` and `short`, and takes quoted numbers in the arguments.
       schema: {type: string, enum: [strings]}
     IdempotencyKey:
       name: Idempotency-Key
@@ -652,6 +1165,11 @@ components:
     Lease: {name: lease_ms, in: query, schema: {type: integer, maximum: 600000, default: 60000}, example: 30000}
 
   responses:
+    Written:
+      description: The write has an ID.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Write"}
     Error:
       description: api.md says what to do about each error.
       content:
@@ -677,11 +1195,7 @@ components:
         short:
           type: array
           description: The counters that made the procedure decline, and how much each lacked.
-          items:
-            type: object
-            properties:
-              key: {type: string}
-              amount: {type: integer, format: int64}
+          items: {$ref: "#/components/schemas/Shortfall"}
     Commit:
       type: object
       properties:
@@ -752,7 +1266,7 @@ components:
       properties:
         type:
           type: string
-          examples: [payment, netting, hold, hold_ended, funding, limit, freeze, close, heartbeat]
+          examples: [payment, netting, hold, hold_ended, funding, limit, freeze, rules, close, heartbeat]
         cursor: {type: string, description: Resumes just after this line.}
         txid: {$ref: "#/components/schemas/TxId"}
         at_ms: {type: integer, format: int64}
@@ -772,12 +1286,7 @@ components:
         legs:
           type: array
           description: Up to 64 of the bank's own legs of a `netting`.
-          items:
-            type: object
-            required: [account, amount]
-            properties:
-              account: {type: string}
-              amount: {type: integer, format: int64}
+          items: {$ref: "#/components/schemas/Leg"}
         account: {type: string, description: That of a `funding` or a `limit`.}
         reference: {type: string}
         opening: {type: boolean, description: Whether a `funding` is the account's opening balance.}
@@ -785,6 +1294,9 @@ components:
         frozen: {type: boolean}
         cycle: {type: string, description: The cycle that a `close` ends.}
         previous: {type: string, description: The cycle before it.}
+        controller: {type: string, description: That of a `hold`.}
+        policy: {type: string}
+        cutoff: {$ref: "#/components/schemas/Cutoff"}
     FeedPage:
       type: object
       required: [transactions, through]
@@ -839,3 +1351,558 @@ components:
             term: {type: integer, format: int64}
             applied: {$ref: "#/components/schemas/TxId"}
             committed: {$ref: "#/components/schemas/TxId"}
+    Time: {type: string, description: "As 2030-01-31T08:00:00Z."}
+    EventPage:
+      type: object
+      required: [events, cursor]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/LedgerEvent"}}
+        cursor: {type: string}
+    Shortfall:
+      type: object
+      required: [key, amount]
+      properties:
+        key: {type: string}
+        amount: {type: integer, format: int64}
+    Transfer:
+      type: object
+      required: [from, to, amount, currency]
+      properties:
+        from: {type: string}
+        to: {type: string}
+        amount: {type: integer, format: int64}
+        currency: {type: string}
+        message: {type: string}
+    Hold:
+      type: object
+      required: [hold, from, to, amount, currency]
+      properties:
+        hold: {type: string}
+        from: {type: string}
+        to: {type: string}
+        amount: {type: integer, format: int64}
+        currency: {type: string}
+        expires_at_ms: {type: integer, format: int64}
+        message: {type: string}
+        controller: {type: string}
+    Capture:
+      type: object
+      required: [hold]
+      properties:
+        hold: {type: string}
+        amount: {type: integer, format: int64}
+        release_rest: {type: boolean}
+        message: {type: string}
+    Release:
+      type: object
+      required: [hold]
+      properties:
+        hold: {type: string}
+    Leg:
+      type: object
+      required: [account, amount]
+      properties:
+        account: {type: string}
+        amount: {type: integer, format: int64}
+    Netting:
+      type: object
+      required: [currency, legs]
+      properties:
+        currency: {type: string}
+        legs: {type: array, items: {$ref: "#/components/schemas/Leg"}}
+        message: {type: string}
+    NewAccount:
+      type: object
+      required: [account, currency, balance]
+      properties:
+        account: {type: string}
+        currency: {type: string}
+        balance: {type: integer, format: int64}
+        details: {type: string}
+    Open:
+      type: object
+      required: [accounts]
+      properties:
+        accounts: {type: array, items: {$ref: "#/components/schemas/NewAccount"}}
+    Amendment:
+      type: object
+      required: [account, details]
+      properties:
+        account: {type: string}
+        details: {type: string}
+        if_revision: {type: integer, format: int64}
+    Amend:
+      type: object
+      required: [changes]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Amendment"}}
+    Grant:
+      type: object
+      required: [grantee, level]
+      properties:
+        grantee: {type: string}
+        level: {type: string, enum: [none, read, spend]}
+        account: {type: string}
+    BatchCall:
+      type: object
+      required: [procedure, arguments]
+      properties:
+        procedure: {type: string}
+        arguments: {description: That procedure's arguments.}
+    Batch:
+      type: object
+      required: [calls]
+      properties:
+        calls: {type: array, items: {$ref: "#/components/schemas/BatchCall"}}
+    Fund:
+      type: object
+      required: [account, amount, currency]
+      properties:
+        account: {type: string}
+        amount: {type: integer, format: int64}
+        currency: {type: string}
+        reference: {type: string}
+    CreditLimit:
+      type: object
+      required: [account, credit]
+      properties:
+        account: {type: string}
+        credit: {type: integer, format: int64}
+    Freeze:
+      type: object
+      required: [bank, frozen]
+      properties:
+        bank: {type: string}
+        frozen: {type: boolean}
+    Policy:
+      type: object
+      properties:
+        procedure: {type: string}
+    Cutoff:
+      type: object
+      properties:
+        at_ms: {type: integer, format: int64}
+        until_ms: {type: integer, format: int64}
+    Close:
+      type: object
+      required: [cycle]
+      properties:
+        cycle: {type: string}
+    AccountQuery:
+      type: object
+      required: [account]
+      properties:
+        account: {type: string}
+    BankQuery:
+      type: object
+      required: [bank]
+      properties:
+        bank: {type: string}
+    HoldingsQuery:
+      type: object
+      required: [bank]
+      properties:
+        bank: {type: string}
+        cursor: {$ref: "#/components/schemas/Bytes"}
+    CycleQuery:
+      type: object
+      required: [cycle]
+      properties:
+        cycle: {type: string}
+        bank: {type: string}
+    CyclesQuery:
+      type: object
+      properties:
+        cursor: {$ref: "#/components/schemas/Bytes"}
+    PaymentQuery:
+      type: object
+      required: [txid]
+      properties:
+        txid: {$ref: "#/components/schemas/TxId"}
+        bank: {type: string}
+        index: {type: integer}
+    StatementQuery:
+      type: object
+      properties:
+        account: {type: string}
+        bank: {type: string}
+        cycle: {type: string}
+        since: {$ref: "#/components/schemas/Time"}
+        until: {$ref: "#/components/schemas/Time"}
+        cursor: {$ref: "#/components/schemas/Bytes"}
+        limit: {type: integer}
+    PaymentsQuery:
+      type: object
+      required: [payer, payee]
+      properties:
+        payer: {type: string}
+        payee: {type: string}
+        since_ms: {type: integer, format: int64}
+        cursor: {$ref: "#/components/schemas/Bytes"}
+        follow: {type: boolean}
+    EndedHoldsQuery:
+      type: object
+      required: [payer, payee]
+      properties:
+        payer: {type: string}
+        payee: {type: string}
+        since_ms: {type: integer, format: int64}
+        cursor: {$ref: "#/components/schemas/Bytes"}
+    NettingsQuery:
+      type: object
+      required: [bank]
+      properties:
+        bank: {type: string}
+        since_ms: {type: integer, format: int64}
+        cursor: {$ref: "#/components/schemas/Bytes"}
+    LiquidityQuery:
+      type: object
+      properties:
+        bank: {type: string}
+        cursor: {$ref: "#/components/schemas/Bytes"}
+    Origin:
+      type: object
+      required: [at_ms, sender]
+      properties:
+        at_ms: {type: integer, format: int64}
+        sender: {type: string}
+        request_id: {type: string}
+        request_id_base64: {$ref: "#/components/schemas/Bytes"}
+    Payment:
+      type: object
+      required: [origin, from, to, amount, currency]
+      properties:
+        origin: {$ref: "#/components/schemas/Origin"}
+        from: {type: string}
+        to: {type: string}
+        amount: {type: integer, format: int64}
+        currency: {type: string}
+        hold: {type: string}
+        message: {type: string}
+        txid: {$ref: "#/components/schemas/TxId"}
+    NettingShare:
+      type: object
+      required: [origin, party, currency, legs]
+      properties:
+        origin: {$ref: "#/components/schemas/Origin"}
+        party: {type: string}
+        currency: {type: string}
+        legs: {type: array, items: {$ref: "#/components/schemas/Leg"}}
+        message: {type: string}
+        txid: {$ref: "#/components/schemas/TxId"}
+    EndedHold:
+      type: object
+      required: [origin, hold, how, returned]
+      properties:
+        origin: {$ref: "#/components/schemas/Origin"}
+        hold: {type: string}
+        how: {type: string, enum: [captured, released, expired]}
+        returned: {type: integer, format: int64}
+        txid: {$ref: "#/components/schemas/TxId"}
+    Balance:
+      type: object
+      required: [account, currency, balance, available, held]
+      properties:
+        account: {type: string}
+        currency: {type: string}
+        balance: {type: integer, format: int64}
+        available: {type: integer, format: int64}
+        held: {type: integer, format: int64}
+        credit: {type: integer, format: int64}
+    ClosedCycle:
+      type: object
+      required: [cycle, txid, closed_at_ms]
+      properties:
+        cycle: {type: string}
+        txid: {$ref: "#/components/schemas/TxId"}
+        previous_txid: {$ref: "#/components/schemas/TxId"}
+        closed_at_ms: {type: integer, format: int64}
+    StatementEntry:
+      type: object
+      required: [txid, account, amount, currency, kind, at_ms, sender]
+      properties:
+        txid: {$ref: "#/components/schemas/TxId"}
+        account: {type: string}
+        amount: {type: integer, format: int64}
+        balance: {type: integer, format: int64}
+        currency: {type: string}
+        kind: {type: string}
+        counterparty: {type: string}
+        at_ms: {type: integer, format: int64}
+        sender: {type: string}
+        request_id: {type: string}
+        message: {type: string}
+    Liquidity:
+      type: object
+      required: [bank, currency, frozen]
+      properties:
+        bank: {type: string}
+        currency: {type: string}
+        balance: {type: integer, format: int64}
+        held: {type: integer, format: int64}
+        credit: {type: integer, format: int64}
+        available: {type: integer, format: int64}
+        gain: {type: integer, format: int64}
+        frozen: {type: boolean}
+    # A query's result has only `declined` if it declined, and otherwise never that.
+    AccountAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/AccountResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    AccountResult:
+      type: object
+      properties:
+        account: {type: string}
+        currency: {type: string}
+        balance: {type: integer, format: int64}
+        available: {type: integer, format: int64}
+        held: {type: integer, format: int64}
+        revision: {type: integer, format: int64}
+        details: {type: string}
+        credit: {type: integer, format: int64}
+        frozen: {type: boolean}
+        declined: {type: string}
+    BalancesAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/BalancesResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    BalancesResult:
+      type: object
+      properties:
+        balances: {type: array, items: {$ref: "#/components/schemas/Balance"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        declined: {type: string}
+    PlacedHoldsAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/PlacedHoldsResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    PlacedHoldsResult:
+      type: object
+      properties:
+        holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        declined: {type: string}
+    HoldsAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/HoldsResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    HoldsResult:
+      type: object
+      properties:
+        holds: {type: array, items: {$ref: "#/components/schemas/Hold"}}
+        more: {type: boolean}
+        declined: {type: string}
+    PositionsAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/PositionsResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    PositionsResult:
+      type: object
+      properties:
+        bank: {type: string}
+        positions: {type: object, additionalProperties: {type: integer, format: int64}}
+        declined: {type: string}
+    LiquidityAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/LiquidityResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    LiquidityResult:
+      type: object
+      properties:
+        liquidity: {type: array, items: {$ref: "#/components/schemas/Liquidity"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        declined: {type: string}
+    CycleAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/CycleResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    CycleResult:
+      type: object
+      properties:
+        cycle: {type: string}
+        txid: {$ref: "#/components/schemas/TxId"}
+        previous_txid: {$ref: "#/components/schemas/TxId"}
+        closed_at_ms: {type: integer, format: int64}
+        positions: {type: object, additionalProperties: {type: object, additionalProperties: {type: integer, format: int64}}}
+        declined: {type: string}
+    CyclesAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/CyclesResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    CyclesResult:
+      type: object
+      properties:
+        cycles: {type: array, items: {$ref: "#/components/schemas/ClosedCycle"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        declined: {type: string}
+    PaymentAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/PaymentResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    PaymentResult:
+      type: object
+      properties:
+        txid: {$ref: "#/components/schemas/TxId"}
+        from: {type: string}
+        to: {type: string}
+        amount: {type: integer, format: int64}
+        currency: {type: string}
+        hold: {type: string}
+        message: {type: string}
+        origin: {$ref: "#/components/schemas/Origin"}
+        count: {type: integer}
+        declined: {type: string}
+    PaymentsAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/PaymentsResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    PaymentsResult:
+      type: object
+      properties:
+        payments: {type: array, items: {$ref: "#/components/schemas/Payment"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        declined: {type: string}
+    EndedHoldsAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/EndedHoldsResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    EndedHoldsResult:
+      type: object
+      properties:
+        holds: {type: array, items: {$ref: "#/components/schemas/EndedHold"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        declined: {type: string}
+    NettingsAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/NettingsResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    NettingsResult:
+      type: object
+      properties:
+        nettings: {type: array, items: {$ref: "#/components/schemas/NettingShare"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        declined: {type: string}
+    StatementAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/StatementResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    StatementResult:
+      type: object
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/StatementEntry"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        opening: {type: object, additionalProperties: {type: integer, format: int64}}
+        closing: {type: object, additionalProperties: {type: integer, format: int64}}
+        provisional: {type: boolean}
+        declined: {type: string}
+    CheckNetAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/CheckNetResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    CheckNetResult:
+      type: object
+      properties:
+        settles: {type: boolean}
+        reason: {type: string}
+        account: {type: string}
+        short: {type: array, items: {$ref: "#/components/schemas/Shortfall"}}
+        declined: {type: string}
+    BanksAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/BanksResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    BanksResult:
+      type: object
+      properties:
+        banks: {type: array, items: {type: string}}
+        declined: {type: string}
+    RulesAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {$ref: "#/components/schemas/RulesResult"}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}
+    RulesResult:
+      type: object
+      properties:
+        policy: {type: string}
+        cutoff: {$ref: "#/components/schemas/Cutoff"}
+        declined: {type: string}
+    MaySpendAnswer:
+      type: object
+      required: [result, declined, as_of, committed]
+      properties:
+        result: {type: boolean}
+        declined: {type: boolean}
+        as_of: {$ref: "#/components/schemas/TxId"}
+        committed: {$ref: "#/components/schemas/Committed"}

@@ -92,13 +92,15 @@ final class Export {
       } else {
         before.files().forEach(file -> saved.put(file.table(), file));
       }
+      Map<String, Integer> twins =
+          TableFile.twinsAmong(tables.stream().map(TableInfo::name).toList());
       for (TableInfo table : tables) {
         TableFile file = saved.get(table.name());
         Place place =
             before != null && file != null && file.equals(before.files().getLast())
                 ? before.place()
                 : null;
-        done.add(writeTable(client, snapshot, table, file, place));
+        done.add(writeTable(client, snapshot, table, twins.get(table.name()), file, place));
         report.accept(
             "%s: %,d rows (table %d of %d)"
                 .formatted(table.name(), done.getLast().rows(), done.size(), tables.size()));
@@ -131,10 +133,11 @@ final class Export {
       TidemarkClient client,
       Snapshot snapshot,
       TableInfo table,
+      @Nullable Integer twin,
       @Nullable TableFile saved,
       @Nullable Place place)
       throws IOException, InterruptedException {
-    try (var writer = new TableWriter(folder, table.name())) {
+    try (var writer = new TableWriter(folder, table.name(), twin)) {
       boolean isKept = saved != null && writer.carryOnFrom(saved);
       if (isKept && place == null) {
         return writer.save();

@@ -18,8 +18,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,10 +45,28 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
   /** The state at one version, with the rows appended after one ID and up to and with another. */
   record Scope(String cluster, TxId at, TxId recordAfter, TxId recordThrough) {}
 
-  /** One table's file, or as much of it as is written. */
-  record TableFile(String table, long rows, long bytes, String sha256) {
-    static String nameOf(String table) {
-      return Names.require("table", table) + ".jsonl";
+  /**
+   * One table's file, or as much of it as is written.
+   *
+   * @param twin numbers the tables whose names differ only in case, since their files would replace
+   *     each other on Windows and macOS. It is null for the last of them, and for any other table
+   */
+  record TableFile(String table, @Nullable Integer twin, long rows, long bytes, String sha256) {
+    static String nameOf(String table, @Nullable Integer twin) {
+      return Names.require("table", table) + (twin == null ? "" : "~" + twin) + ".jsonl";
+    }
+
+    /** The {@link #twin} of each table that has one. A name in small letters never has. */
+    static Map<String, Integer> twinsAmong(List<String> tables) {
+      Map<String, Integer> seen = new HashMap<>();
+      Map<String, Integer> twins = new HashMap<>();
+      for (String table : tables.stream().sorted(Comparator.reverseOrder()).toList()) {
+        int earlier = seen.merge(table.toLowerCase(Locale.ROOT), 1, Integer::sum) - 1;
+        if (earlier > 0) {
+          twins.put(table, earlier);
+        }
+      }
+      return twins;
     }
   }
 
@@ -108,7 +130,8 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
 
   byte[] sums() {
     var text = new StringBuilder(sha256() + "  " + FILE + "\n");
-    tables.forEach(file -> text.append(file.sha256 + "  " + TableFile.nameOf(file.table) + "\n"));
+    tables.forEach(
+        file -> text.append(file.sha256 + "  " + TableFile.nameOf(file.table, file.twin) + "\n"));
     return text.toString().getBytes(UTF_8);
   }
 
@@ -123,7 +146,7 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
       faults.add(FILE + " and " + SUMS + " do not agree");
     }
     for (TableFile table : tables) {
-      String name = TableFile.nameOf(table.table);
+      String name = TableFile.nameOf(table.table, table.twin);
       Path file = folder.resolve(name);
       known.add(name);
       if (!Files.isRegularFile(file)) {

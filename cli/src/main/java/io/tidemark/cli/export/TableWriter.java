@@ -55,6 +55,7 @@ final class TableWriter implements AutoCloseable {
       @Nullable Object decoded) {}
 
   private final String table;
+  private final @Nullable Integer twin;
   private final FileChannel file;
   private final MessageDigest hash = sha256();
   private final OutputStream out;
@@ -64,9 +65,11 @@ final class TableWriter implements AutoCloseable {
   private long rows;
 
   /** Starts at the beginning of the table's file. */
-  TableWriter(Path folder, String table) throws IOException {
+  TableWriter(Path folder, String table, @Nullable Integer twin) throws IOException {
+    this.twin = twin;
     this.table = table;
-    this.file = FileChannel.open(folder.resolve(TableFile.nameOf(table)), CREATE, READ, WRITE);
+    this.file =
+        FileChannel.open(folder.resolve(TableFile.nameOf(table, twin)), CREATE, READ, WRITE);
     this.out =
         new BufferedOutputStream(
             new DigestOutputStream(Channels.newOutputStream(file), hash), 1 << 16);
@@ -102,7 +105,7 @@ final class TableWriter implements AutoCloseable {
     writeAllBut(0);
     out.flush();
     file.truncate(file.position()).force(true);
-    return new TableFile(table, rows, file.position(), hashSoFar());
+    return new TableFile(table, twin, rows, file.position(), hashSoFar());
   }
 
   @Override

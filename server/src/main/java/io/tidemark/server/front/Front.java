@@ -130,7 +130,7 @@ public final class Front implements AutoCloseable {
     ServerBuilder server =
         ClientPort.builder(listen.client(), parts.tls(), loops, replica.writeFlow().gates());
     new GrpcApi(operations, sessions).addTo(server, interceptor);
-    new HttpApi(operations, replica).addTo(server, interceptor);
+    new HttpApi(operations, replica, parts.sources().catalog()).addTo(server, interceptor);
     clientPort = server.build();
     operationsPort =
         new Probes(statuses::status, () -> parts.tls().identity().expiry(), parts.registry())

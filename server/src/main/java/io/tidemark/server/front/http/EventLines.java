@@ -1,5 +1,8 @@
 package io.tidemark.server.front.http;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.google.protobuf.ByteString;
 import com.linecorp.armeria.common.HttpData;
 import io.netty.buffer.ByteBuf;
@@ -21,10 +24,21 @@ record EventLines(boolean numbersAsStrings) {
     }
     ByteBuf lines = PooledByteBufAllocator.DEFAULT.directBuffer(page.getSerializedSize());
     for (Event event : page.getEventsList()) {
-      ByteString json =
-          numbersAsStrings ? NumbersAsStrings.quote(event.getJson()) : event.getJson();
-      lines.writeBytes(json.asReadOnlyByteBuffer()).writeByte('\n');
+      lines.writeBytes(json(event).asReadOnlyByteBuffer()).writeByte('\n');
     }
     return HttpData.wrap(lines);
+  }
+
+  /** The page as one line, with its events and its cursor. */
+  HttpData asOneObject(EventPage page) {
+    ObjectNode object = Json.MAPPER.createObjectNode();
+    ArrayNode events = object.putArray("events");
+    page.getEventsList()
+        .forEach(event -> events.addRawValue(new RawValue(json(event).toStringUtf8())));
+    return Responses.line(object.put("cursor", page.getCursor()));
+  }
+
+  private ByteString json(Event event) {
+    return numbersAsStrings ? NumbersAsStrings.quote(event.getJson()) : event.getJson();
   }
 }

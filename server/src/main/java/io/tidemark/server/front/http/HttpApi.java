@@ -1,10 +1,12 @@
 package io.tidemark.server.front.http;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
 import com.linecorp.armeria.common.CancellationException;
 import com.linecorp.armeria.common.HttpData;
+import com.linecorp.armeria.common.HttpHeaderNames;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -27,6 +29,8 @@ import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.front.request.CallInterceptor;
 import io.tidemark.server.front.request.ClientErrors;
+import io.tidemark.server.front.request.Source;
+import io.tidemark.store.Catalogs;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.EventsRequest;
@@ -34,6 +38,9 @@ import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTPS service. */
@@ -42,8 +49,10 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
 
   private final Operations operations;
   private final ReplicaService replica;
+  private final Catalogs catalogs;
 
-  public HttpApi(Operations operations, ReplicaService replica) {
+  public HttpApi(Operations operations, ReplicaService replica, Catalogs catalogs) {
+    this.catalogs = catalogs;
     this.operations = operations;
     this.replica = replica;
   }
@@ -105,19 +114,21 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
     boolean quote = NumbersAsStrings.areAskedFor(context.path(), target);
     return switch (HttpRoutes.parse(target, http.headers(), body)) {
       case FeedRequest feed ->
-          new HttpPump<>(
-                  callContext,
-                  heads(context).guard(operations.feed(callContext.caller(), feed)),
-                  JSON_LINES,
-                  Responses::line)
-              .start();
+          follow(
+              callContext,
+              target,
+              heads(context).guard(operations.feed(callContext.caller(), feed)),
+              Responses::line,
+              page -> page.getTransactionsCount() > 0);
       case EventsRequest events ->
-          new HttpPump<>(
-                  callContext,
-                  heads(context).guard(operations.events(callContext.caller(), events)),
-                  JSON_LINES,
-                  new EventLines(quote)::of)
-              .start();
+          follow(
+              callContext,
+              target,
+              heads(context).guard(operations.events(callContext.caller(), events)),
+              target.asksForOnePage()
+                  ? new EventLines(quote)::asOneObject
+                  : new EventLines(quote)::of,
+              page -> page.getEventsCount() > 0);
       case BackupRequest backup ->
           new HttpPump<>(
                   callContext,
@@ -125,8 +136,36 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
                   MediaType.OCTET_STREAM,
                   chunk -> HttpData.wrap(chunk.getData().toByteArray()))
               .start();
+      case Request request when quote && (request.hasQuery() || request.getWrite().hasCall()) ->
+          // Finding the catalog may wait for the disk, and a large call takes a while.
+          HttpResponse.of(
+              CompletableFuture.supplyAsync(
+                      () -> NumbersAsStrings.unquote(request, catalogs.latest()))
+                  .handleAsync(
+                      (plain, failure) ->
+                          failure == null
+                              ? exchange(context, plain, true)
+                              : refuse(context, request, failure),
+                      context.eventLoop()));
       case Object request -> exchange(context, (Request) request, quote);
     };
+  }
+
+  private HttpResponse refuse(ServiceRequestContext context, Request request, Throwable failure) {
+    Reply reply =
+        Reply.newBuilder().setFailure(Wire.failure(ClientErrors.explain(failure))).build();
+    return render(context.request().headers(), request, reply);
+  }
+
+  private static <T extends Message> HttpResponse follow(
+      CallContext call,
+      Target target,
+      Source<T> pages,
+      Function<T, HttpData> encode,
+      Predicate<T> hasNews) {
+    return target.asksForOnePage()
+        ? new HttpPump<>(call, new OnePage<>(pages, hasNews), MediaType.JSON, encode).start()
+        : new HttpPump<>(call, pages, JSON_LINES, encode).start();
   }
 
   private HttpResponse exchange(ServiceRequestContext context, Request request, boolean quote) {
@@ -137,6 +176,18 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
             .thenApply(reply -> render(context.request().headers(), request, reply)));
   }
 
+  /** JSON is the default, so it also wins where the header has only a wildcard for both. */
+  private static boolean prefersBareValue(RequestHeaders headers) {
+    return headers.contains(HttpHeaderNames.ACCEPT)
+        && MediaType.OCTET_STREAM.equals(
+            headers.accept().stream()
+                .filter(type -> type.qualityFactor() > 0)
+                .map(MediaType::withoutParameters)
+                .filter(type -> MediaType.JSON.is(type) || MediaType.OCTET_STREAM.is(type))
+                .findFirst()
+                .orElse(null));
+  }
+
   private HeadHeaders heads(ServiceRequestContext context) {
     return new HeadHeaders(operations.heads(), context);
   }
@@ -145,8 +196,7 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
     HttpMethod method = headers.method();
     if (!reply.hasFailure()) {
       return reply.hasGet() && method == HttpMethod.GET
-          ? Responses.value(
-              reply.getGet(), headers.contains("accept", MediaType.OCTET_STREAM.toString()))
+          ? Responses.value(reply.getGet(), prefersBareValue(headers))
           : Responses.success(reply);
     }
     TidemarkException error = Wire.exception(reply.getFailure());

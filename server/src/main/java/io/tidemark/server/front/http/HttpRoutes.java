@@ -52,6 +52,7 @@ import java.util.Set;
 
 /** Turns an HTTP request into the protobuf message that means the same. */
 final class HttpRoutes {
+  private static final ByteString JSON_NULL = ByteString.copyFromUtf8("null");
   private static final Map<String, Wait> WAITS =
       Map.of("committed", Wait.WAIT_COMMITTED, "pending", Wait.WAIT_PENDING);
   private static final Map<String, View> VIEWS =
@@ -188,10 +189,12 @@ final class HttpRoutes {
     return write().setCommit(Commit.newBuilder().addMutations(mutation));
   }
 
+  /** A generated client sends {@code null} where it was given no arguments. */
   private Call.Builder call() {
+    boolean hasNone = body.isEmpty() || body.equals(JSON_NULL);
     return Call.newBuilder()
         .setProcedure(target.segment())
-        .setArguments(body.isEmpty() ? ByteString.copyFromUtf8("{}") : body);
+        .setArguments(hasNone ? ByteString.copyFromUtf8("{}") : body);
   }
 
   private KeyName.Builder keyName() {
@@ -279,6 +282,7 @@ final class HttpRoutes {
   }
 
   private FeedRequest.Builder feed() {
+    target.allowOnePage();
     FeedRequest.Builder feed = FeedRequest.newBuilder();
     target.version("after").ifPresent(feed::setAfter);
     target.text("tables").map(Splitter.on(',')::split).ifPresent(feed::addAllTables);
@@ -286,6 +290,7 @@ final class HttpRoutes {
   }
 
   private EventsRequest.Builder events(String application) {
+    target.allowOnePage();
     Optional<String> after = target.text("after");
     // Starting now would skip events in silence, for a caller whose stored cursor is missing.
     if (after.filter(String::isEmpty).isPresent()) {

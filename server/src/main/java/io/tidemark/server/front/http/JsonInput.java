@@ -43,7 +43,10 @@ final class JsonInput {
         throw TidemarkException.badRequest(
             "bad JSON: " + what + " has no field " + Bytes.utf8(name));
       }
-      if (in.nextToken() != JsonToken.VALUE_NULL) {
+      // A choice that is not taken, such as "delete": false, counts as left out.
+      JsonToken value = in.nextToken();
+      boolean isDeclined = value == JsonToken.VALUE_FALSE && field.getRealContainingOneof() != null;
+      if (value != JsonToken.VALUE_NULL && !isDeclined) {
         set(message, field, in);
       }
     }

@@ -6,7 +6,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.google.protobuf.ByteString;
+import io.tidemark.store.Catalog;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Call;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Request;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -34,8 +38,23 @@ final class NumbersAsStrings {
     return (path.startsWith("/v1/call/")
             || path.startsWith("/v1/query/")
             || path.startsWith("/v1/request/")
-            || path.endsWith("/events"))
+            || path.endsWith("/events")
+            || path.endsWith("/events/page"))
         && target.choice("numbers", Map.of("strings", true), false);
+  }
+
+  /** The call or the query, with its {@link QuotedArguments} as numbers. */
+  static Request unquote(Request request, Catalog catalog) {
+    Request.Builder plain = request.toBuilder();
+    Call.Builder call =
+        request.hasQuery()
+            ? plain.getQueryBuilder().getCallBuilder()
+            : plain.getWriteBuilder().getCallBuilder();
+    call.setArguments(
+        Wire.bytes(
+            QuotedArguments.unquote(
+                catalog, call.getProcedure(), Wire.bytes(call.getArguments()))));
+    return plain.build();
   }
 
   static Reply in(Reply reply) {

@@ -23,6 +23,7 @@ import java.util.TreeSet;
  */
 final class Target {
   private final Map<String, String> query = new LinkedHashMap<>();
+  private boolean asksForOnePage;
   private final boolean keysInBase64;
   private String path;
 
@@ -49,6 +50,16 @@ final class Target {
     String segment = path.isEmpty() ? "" : path.substring(1, end < 0 ? path.length() : end);
     path = end < 0 ? "" : path.substring(end);
     return decodePath(segment).toStringUtf8();
+  }
+
+  /** For a stream, whose path may end in {@code /page}. */
+  void allowOnePage() {
+    asksForOnePage = path.equals("/page");
+    path = asksForOnePage ? "" : path;
+  }
+
+  boolean asksForOnePage() {
+    return asksForOnePage;
   }
 
   boolean isAtEnd() {

@@ -129,6 +129,8 @@ class OpenApiIT {
             path ->
                 path.getValue().properties().stream()
                     .filter(method -> method.getValue().has("operationId"))
+                    // Those tagged are the ledger's calls, which LedgerSchemasTest checks.
+                    .filter(method -> !method.getValue().has("tags"))
                     .map(
                         method ->
                             new Operation(
@@ -187,7 +189,7 @@ class OpenApiIT {
     JsonNode responses = operation.spec().get("responses");
     for (JsonNode content :
         resolve(responses.get(answer.code() == 200 ? "200" : "default")).get("content")) {
-      if (content.has("schema")) {
+      if (content.has("schema") && !content.at("/schema/format").asText().equals("binary")) {
         requireValid(operation.id(), content.get("schema"), answer.json());
       }
     }
