@@ -8,6 +8,10 @@ import io.tidemark.wire.v1.NodeStatus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -61,7 +65,14 @@ final class Audit extends Scenario {
     List<String> followers = session.followers();
     var nodes = List.of(session.load().watch().leader(), followers.getFirst(), followers.getLast());
     var records = new RecordAudit(session.load(), measured());
-    try (var auditors = new Auditors(session)) {
+    long cacheBytes = Cold.dataBytes(traffic) / Cold.COLD_RATIO;
+    try (var auditors = new Auditors(session);
+        PageCacheDrops drops =
+            cold ? venue.local().map(on -> new PageCacheDrops(on, cacheBytes)).orElse(null) : null) {
+      Executor atOpening = CompletableFuture.delayedExecutor(opening.toMillis(), MILLISECONDS);
+      var readBefore =
+          CompletableFuture.supplyAsync(
+              () -> drops == null ? Map.<String, Long>of() : drops.diskReads(), atOpening);
       if (cold) {
         startOnRecords(session.load(), auditors, records, nodes, quiet);
       } else {
@@ -80,6 +91,15 @@ final class Audit extends Scenario {
       summary.put("rss_ratio", ratio(summary, before, "rss_mb"));
       summary.put("pins_at_end", pins(session.load()));
       auditors.finish(summary);
+      if (drops != null) {
+        summary.put("page_cache_mb", cacheBytes >> 20);
+        ObjectNode byNode = summary.putObject("disk_read_mb_per_s_by_node");
+        Map<String, Long> read = drops.diskReads();
+        for (String node : nodes) {
+          long bytes = read.getOrDefault(node, 0L) - readBefore.join().getOrDefault(node, 0L);
+          byNode.put(node, Figures.rounded(bytes / 1e6 / seconds));
+        }
+      }
     }
     if (cold && session.isFirst()) {
       records.report(session.summary());

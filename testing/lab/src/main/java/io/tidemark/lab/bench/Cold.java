@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 
 @Command(name = "cold", description = "Steady traffic on several times more data than memory.")
 final class Cold extends Steady {
-  private static final int COLD_RATIO = 6;
+  static final int COLD_RATIO = 6;
 
   Cold() {
     setDefaults(this, _ -> false);
@@ -33,11 +33,16 @@ final class Cold extends Steady {
     reportRatios(session);
   }
 
+  /** The size of all accounts' details. */
+  static long dataBytes(Traffic traffic) {
+    return (long) traffic.accounts * traffic.detailsBytes;
+  }
+
   /** Adds by how much the data exceeds the nodes' memory, and says so if that is too little. */
   static void reportRatios(Session session) {
     Traffic traffic = session.load().shared().traffic();
     ObjectNode summary = session.summary();
-    long dataMegabytes = ((long) traffic.accounts * traffic.detailsBytes) >> 20;
+    long dataMegabytes = dataBytes(traffic) >> 20;
     long allowedMegabytes = session.meter().memoryAllowedBytes() >> 20;
     double ratio = (double) dataMegabytes / allowedMegabytes;
     summary

@@ -7,7 +7,9 @@ import io.tidemark.lab.load.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,13 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       description = "For rollback: the versions to undo. Default: ${DEFAULT-VALUE}.")
   int depth = 60_000;
 
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "NAME",
+      description = "For grey: only these, as its report names them. Default: all.")
+  List<String> faults = new ArrayList<>();
+
   @Option(names = "--seed", description = "Of the traffic and the faults. Default: a new one.")
   long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
@@ -124,6 +133,7 @@ public final class DrillCommand implements Verb, Callable<Integer> {
         accounts,
         nodes,
         depth,
+        faults,
         seed,
         evidence == null ? Path.of("out", name + "-" + seed) : evidence,
         System.err::println);

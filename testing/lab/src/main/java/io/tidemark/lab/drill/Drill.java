@@ -115,7 +115,7 @@ public enum Drill {
       case NO_MAJORITY -> NoMajority.play(stage);
       case OLD_DISK -> OldDisk.play(stage);
       case CHAOS -> new Chaos(stage).play();
-      case GREY -> new Grey(stage).play();
+      case GREY -> Grey.play(stage);
       case OPERATIONS -> Operations.play(stage);
     }
   }

@@ -2,6 +2,7 @@ package io.tidemark.lab.drill;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
  * @param rate the background load, in writes a second
  * @param length about how long the faults go on
  * @param depth how many versions the rollback drill undoes, at least
+ * @param faults the faults that the grey drill plays, in this order; all of them if empty
  * @param evidence where the record and the nodes' logs are kept if anything was wrong
  * @param progress takes a line for each step
  */
@@ -19,6 +21,7 @@ public record Settings(
     int accounts,
     int voters,
     int depth,
+    List<String> faults,
     long seed,
     Path evidence,
     Consumer<String> progress) {
@@ -27,6 +30,7 @@ public record Settings(
     if (rate < 1 || !length.isPositive() || depth < 1) {
       throw new IllegalArgumentException("the rate, the seconds and the depth must be above zero");
     }
+    faults.forEach(GreyFault::named);
     if (voters < 3) {
       throw new IllegalArgumentException("a drill needs at least three nodes");
     }

@@ -11,6 +11,7 @@ import io.tidemark.lab.history.check.Checker;
 import io.tidemark.lab.history.check.Violation;
 import io.tidemark.lab.history.probe.Probes;
 import io.tidemark.lab.load.Load;
+import io.tidemark.lab.load.NamedLimits;
 import io.tidemark.lab.load.drive.Drive;
 import io.tidemark.lab.load.drive.Schedule;
 import io.tidemark.lab.load.measure.Tally;
@@ -38,6 +39,7 @@ final class Trial implements AutoCloseable {
   private static final int MOST_CONNECTIONS = 2_000;
 
   final History history = new History();
+  final NamedLimits limits = new NamedLimits();
   final Probes probes;
 
   private final Settings settings;
@@ -63,6 +65,7 @@ final class Trial implements AutoCloseable {
         .put("rate", settings.rate());
     load.openAccounts(settings.progress());
     load.markStart();
+    load.watch().listen(limits::record);
     probes = new Probes(cluster, nodes, history, settings.seed());
     probes.start();
     Duration warmUp = Duration.ofSeconds(Math.clamp(settings.rate() / 3_000, 2, 24));
@@ -86,10 +89,25 @@ final class Trial implements AutoCloseable {
       Await.until(
           "the backlog to clear",
           BACKLOG_PATIENCE,
-          () -> drive.sample().unanswered() < settings.rate() / 4 + 10);
+          () -> drive.unanswered() < settings.rate() / 4 + 10);
     } catch (Await.Timeout e) {
-      note("going on with a backlog of " + drive.sample().unanswered() + " writes");
+      note("going on with a backlog of " + drive.unanswered() + " writes");
     }
+  }
+
+  /** Prints how the load has fared since the last call, and what the nodes name as their limits. */
+  void showProgress() {
+    Drive.Sample sample = drive.sample();
+    settings
+        .progress()
+        .accept(
+            "%6.1f s  %,7.0f committed/s, %,d unanswered, leader %s%s"
+                .formatted(
+                    history.now() / 1e9,
+                    sample.committedPerSecond(),
+                    sample.unanswered(),
+                    load.watch().leader(),
+                    limits.describeLatest()));
   }
 
   /** The report's fields. */

@@ -84,7 +84,11 @@ public final class Drive {
         waits.getTotalCount() / seconds,
         waits.getValueAtPercentile(50) / 1000.0,
         waits.getValueAtPercentile(99) / 1000.0,
-        lanes.stream().mapToLong(Lane::unanswered).sum());
+        unanswered());
+  }
+
+  public long unanswered() {
+    return lanes.stream().mapToLong(Lane::unanswered).sum();
   }
 
   /** Ends the schedule early. What has been sent is still waited for. */
