@@ -17,6 +17,7 @@ import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
+import io.tidemark.replica.flow.Lag;
 import io.tidemark.replica.host.Environment;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.lead.WritePath;
@@ -47,12 +48,6 @@ import org.jspecify.annotations.Nullable;
  * be called from another thread.
  */
 public final class Replica {
-  /** About a second of market close. */
-  private static final long FAR_BEHIND_VERSIONS = 100_000;
-
-  /** A follower that is behind and has applied nothing for this long counts as far behind. */
-  private static final long STALLED_NANOS = 1_000_000_000;
-
   private final Log log;
   private final Environment environment;
   private final LongSupplier clock;
@@ -64,18 +59,15 @@ public final class Replica {
   private final ReadIndexServer readIndexServer;
   private final Watches watches = new Watches();
   private final HeadChecks headChecks;
+  private final Lag lag = new Lag();
   private final Recency recency = new Recency();
   private final Reporter reporter;
   private final Utilization utilization;
   private final WallLease wallLease;
 
   private long catchUpSeqno = Long.MAX_VALUE;
-  private long appliedSeqno = -1;
-  private long keptUpNanos;
   private Readiness readiness = Readiness.READY;
   private volatile ReplicaStatus replicaStatus;
-  private volatile boolean farBehind;
-  private volatile boolean lacksRoom;
   private volatile boolean starved;
 
   /**
@@ -167,7 +159,6 @@ public final class Replica {
     consensus.applied(applier.applied().seqno(), applier.stuck(clock.getAsLong()) || unfit);
     consensus.setEngineBehind(applier.isEngineBehind());
     starved = consensus.isStarved();
-    lacksRoom = applier.lacksRoom();
     readIndexServer.beginRounds();
 
     ReplicaStatus now = currentStatus();
@@ -175,7 +166,7 @@ public final class Replica {
     replicaStatus = now;
 
     long nowNanos = clock.getAsLong();
-    measureLag(now.applied().seqno(), nowNanos);
+    lag.update(now, consensus.announcedSeqno(), applier.lacksRoom(), nowNanos);
     readIndexServer.answer(now, nowNanos);
     readIndexes.ask(now.leader(), nowNanos);
     outbox.forEach(Runnable::run);
@@ -248,17 +239,11 @@ public final class Replica {
   }
 
   public Report report() {
-    return reporter.report(replicaStatus, readiness, farBehind, clock.getAsLong());
+    return reporter.report(replicaStatus, readiness, lag.hasLasted(), clock.getAsLong());
   }
 
-  /** Any thread may ask. */
-  public boolean farBehind() {
-    return farBehind;
-  }
-
-  /** Whether a full window keeps this node's state behind its log. Any thread may ask. */
-  public boolean lacksRoom() {
-    return lacksRoom;
+  public Lag lag() {
+    return lag;
   }
 
   /** For how much of the last moments the core thread was stepping. Any thread may ask. */
@@ -289,15 +274,6 @@ public final class Replica {
 
   public Watches watches() {
     return watches;
-  }
-
-  private void measureLag(long applied, long nowNanos) {
-    long lag = consensus.announcedSeqno() - applied;
-    if (lag <= 0 || applied != appliedSeqno) {
-      appliedSeqno = applied;
-      keptUpNanos = nowNanos;
-    }
-    farBehind = lag > FAR_BEHIND_VERSIONS || nowNanos - keptUpNanos > STALLED_NANOS;
   }
 
   private ReplicaStatus currentStatus() {

@@ -186,8 +186,10 @@ public final class Roster {
 
   /** Reports a slow leader as badly placed for a while, and twice as long each time. */
   public void withdraw(long now) {
-    withdrawnUntil = now + (timing.withdrawal() << withdrawals);
-    withdrawals = Math.min(withdrawals + 1, MOST_WITHDRAWAL_DOUBLINGS);
+    if (now >= withdrawnUntil) {
+      withdrawnUntil = now + (timing.withdrawal() << withdrawals);
+      withdrawals = Math.min(withdrawals + 1, MOST_WITHDRAWAL_DOUBLINGS);
+    }
   }
 
   /** What to add to a timeout while this member is short of a processor. No lease is lengthened. */

@@ -39,7 +39,7 @@ public final class LeaderTransfer {
   }
 
   /** It ends at {@code deadline}, or sooner if the backlog stops shrinking. */
-  private record Attempt(Progress successor, Cause cause, long deadline) {
+  private record Attempt(Progress successor, Cause cause, String reason, long deadline) {
     boolean pinned() {
       return cause == Cause.OPERATOR;
     }
@@ -52,6 +52,7 @@ public final class LeaderTransfer {
   private final Health health;
   private final Host host;
   private final Followers followers;
+  private final LinkCollapse collapse;
 
   private @Nullable Attempt attempt;
   private @Nullable Progress requested;
@@ -86,6 +87,7 @@ public final class LeaderTransfer {
     this.health = health;
     this.host = host;
     this.followers = followers;
+    collapse = new LinkCollapse(timing, followers, now);
 
     stayUntil = pinned ? now + timing.pin() : now;
     wellPlacedAt = now;
@@ -99,13 +101,24 @@ public final class LeaderTransfer {
     return slowPart;
   }
 
+  public boolean suspectsOwnLink() {
+    return collapse.isSuspected();
+  }
+
   public boolean handingOver() {
     return attempt != null;
   }
 
+  /** Why it is handing over, such as "its own link is slow". Null if it is not. */
+  public @Nullable String reason() {
+    return attempt == null ? null : attempt.reason();
+  }
+
   /** A starved leader first takes the writes that came while it waited for a processor. */
   public boolean pausesWrites(long now) {
-    return handingOver() && (now - begunAt >= timing.waking() || !health.isStarved(now));
+    return handingOver()
+        ? now - begunAt >= timing.waking() || !health.isStarved(now)
+        : collapse.isSuspected() && now >= excusedUntil;
   }
 
   /** An operator's request. Writes pause only once the successor keeps up. */
@@ -143,7 +156,9 @@ public final class LeaderTransfer {
    */
   public @Nullable Progress advance(long commitLagNanos, long now) {
     commitLag = commitLagNanos;
-    if (attempt == null && now - reviewedAt >= timing.hello()) {
+    collapse.update(now);
+    long reviewPeriod = collapse.isCertain() ? timing.heartbeat() : timing.hello();
+    if (attempt == null && now - reviewedAt >= reviewPeriod) {
       reviewedAt = now;
       review(now);
     }
@@ -155,9 +170,6 @@ public final class LeaderTransfer {
       long term = state.term();
       var handover = new Handover(state.origin(), successor.boot(), term, attempt.pinned());
       host.send(successor.name(), handover);
-      if (attempt.cause() == Cause.SLOW) {
-        roster.withdraw(now);
-      }
       return successor;
     }
     if (log.committed().seqno() + successor.durable() != progress) {
@@ -216,7 +228,8 @@ public final class LeaderTransfer {
     if (!linkIsSlow(now)) {
       linkKeptUpAt = now;
     }
-    slowPart = now - linkKeptUpAt >= timing.patience() ? "link" : health.slowPart();
+    boolean blamesLink = collapse.isCertain() || now - linkKeptUpAt >= timing.patience();
+    slowPart = blamesLink ? "link" : health.slowPart();
     if (beginRequested(now) || beginIfSlow(now)) {
       return;
     }
@@ -252,9 +265,12 @@ public final class LeaderTransfer {
 
   private void begin(Progress successor, Cause cause, String reason, long now) {
     host.note("hands over to " + successor.name() + ": " + reason);
+    if (cause == Cause.SLOW) {
+      roster.withdraw(now); // Already now, so that the successor never takes it for a relay.
+    }
     boolean drains = cause != Cause.OTHER && commitLag > timing.lease() / 2;
     attempt =
-        new Attempt(successor, cause, now + (drains ? timing.commitLag() : timing.patience()));
+        new Attempt(successor, cause, reason, now + (drains ? timing.commitLag() : timing.patience()));
     begunAt = now;
     progressedAt = now;
   }

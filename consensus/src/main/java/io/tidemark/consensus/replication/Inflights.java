@@ -20,6 +20,7 @@ final class Inflights {
     final long through;
     final long bytes;
     private Route route;
+    private long firstSentAt;
     private long sentAt;
     private int copies;
 
@@ -55,6 +56,7 @@ final class Inflights {
   private List<Gap> gaps = List.of();
   private long bytes;
   private long allowedBytes;
+  private long arrivedBytes;
   private long latestDelay;
   private long sent;
   private long received;
@@ -125,6 +127,14 @@ final class Inflights {
     return stuckSince;
   }
 
+  long arrivedBytes() {
+    return arrivedBytes;
+  }
+
+  long overtakenByNanos() {
+    return underWay.isEmpty() ? 0 : Math.max(0, round - underWay.getFirst().firstSentAt);
+  }
+
   boolean hasRoom() {
     return open && bytes < allowedBytes;
   }
@@ -139,6 +149,7 @@ final class Inflights {
       flowedAt = now;
     }
     var flight = new Flight(sent, entries.getLast().lastSeqno(), weight(entries), route);
+    flight.firstSentAt = now;
     onCopy(flight, route, now);
     underWay.addLast(flight);
     bytes += flight.bytes;
@@ -215,6 +226,7 @@ final class Inflights {
    */
   private void onArrived(Flight flight, long now) {
     unsynced.addLast(flight);
+    arrivedBytes += flight.bytes;
     repeats.onReceived(flight.bytes, now);
     allowedBytes = Math.min(maxBytes, allowedBytes + flight.bytes);
     latestDelay = now - flight.sentAt;

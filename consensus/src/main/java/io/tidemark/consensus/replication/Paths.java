@@ -116,13 +116,19 @@ final class Paths {
       boolean answers = answers(follower, now);
       Part part = follower.fallback().part();
       Contact contact = follower.contact();
+      if (part != Part.DIRECT && contact.distance(now) >= Contact.FAR) {
+        // It is unfit to lead, as when it has just given up the lead for its narrow link.
+        part = Part.LEAF;
+      } else if (congested && part == Part.LEAF) {
+        part = Part.RELAY;
+      }
       planned.add(
           new Recipient(
               follower.name(),
               contact.region(),
               contact.reachable(now) ? contact.recent().mean() : Contact.FAR,
               answers && follower.isVoter(),
-              !answers ? Part.LEAF : congested && part == Part.LEAF ? Part.RELAY : part));
+              answers ? part : Part.LEAF));
     }
     return planned;
   }
@@ -170,10 +176,14 @@ final class Paths {
   private void noteOwnCopySlow(Progress follower, long now) {
     if (now < congestedUntil
         || (!follower.equals(lastSlow) && now - lastSlowAt < timing.settle())) {
-      congestedUntil = now + timing.settle();
+      onOwnLinkFull(now);
     }
     lastSlow = follower;
     lastSlowAt = now;
+  }
+
+  void onOwnLinkFull(long now) {
+    congestedUntil = now + timing.settle();
   }
 
   private void onOverdue(

@@ -251,6 +251,16 @@ public final class Progress {
     return receiveLag.behindFor(now);
   }
 
+  /** How much earlier than the latest heartbeat that it has answered a missing entry was sent. */
+  public long overtakenByNanos() {
+    return inflights.overtakenByNanos();
+  }
+
+  /** The size of all entries that have reached it from this leader. */
+  public long arrivedBytes() {
+    return inflights.arrivedBytes();
+  }
+
   /** Whether it has synced and applied the whole log. */
   public boolean hasAll() {
     long last = log.last().seqno();

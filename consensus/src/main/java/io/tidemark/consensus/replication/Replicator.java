@@ -75,6 +75,11 @@ public final class Replicator {
     return cadence.spacingNanos();
   }
 
+  /** Puts up with late copies for a while, since repeats would only lengthen their queue. */
+  public void onOwnLinkFull(long now) {
+    paths.onOwnLinkFull(now);
+  }
+
   /** Sends what there is room for, and says whether that included the newest entry. */
   public boolean send(long now) {
     if (log.committed().seqno() > committed) {

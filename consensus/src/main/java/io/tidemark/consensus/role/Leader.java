@@ -193,6 +193,9 @@ public final class Leader implements RaftRole {
       heartbeats.hurry();
     }
     heartbeats.sendIfDue(now);
+    if (transfer.suspectsOwnLink()) {
+      replicator.onOwnLinkFull(now);
+    }
     if (replicator.send(now)) {
       heartbeats.onAnnounced(now);
     }
@@ -239,16 +242,12 @@ public final class Leader implements RaftRole {
   }
 
   private boolean takesEntries(long now) {
-    return !transfer.pausesWrites(now) && !diskIsBehind() && !isBacklogged(now);
+    return !transfer.pausesWrites(now) && !isBacklogged(now);
   }
 
   /** More entries would only wait longer, and a successor would have to work them all off. */
   private boolean isBacklogged(long now) {
     return commitLag.behindFor(now) > timing.backlog();
-  }
-
-  private boolean diskIsBehind() {
-    return log.unsyncedBytes() > 4L * settings.inFlightBytes();
   }
 
   public long beginRead() {
@@ -312,9 +311,9 @@ public final class Leader implements RaftRole {
       return "a majority to take its backlog";
     }
     if (transfer.handingOver()) {
-      return "its successor to catch up";
+      return "its successor to catch up, since " + transfer.reason();
     }
-    String slow = diskIsBehind() ? "disk" : transfer.slowPart();
+    String slow = transfer.slowPart();
     return slow == null ? null : "its own " + slow;
   }
 }

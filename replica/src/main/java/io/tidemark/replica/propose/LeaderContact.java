@@ -11,9 +11,6 @@ final class LeaderContact {
   /** How long a node that is out of touch holds on to its writes. An election takes less. */
   static final long PATIENCE_NANOS = 1_500_000_000;
 
-  /** A run on a state further behind the leader's could be too old to validate, so none starts. */
-  private static final long LAG_VERSIONS = 40_000;
-
   /** Less than the time after which a resting executor is taken to need help. */
   private static final long MOST_SPACING_NANOS = 1_500_000;
 
@@ -25,7 +22,7 @@ final class LeaderContact {
   private @Nullable String leader;
   private long serial;
   private long spacingNanos = Proposer.SPACING_NANOS;
-  private boolean lacksRoom;
+  private boolean isBehind;
 
   /** The highest watermark that a leader has sent, with that leader's term. */
   private TxId heard = TxId.ZERO;
@@ -80,12 +77,9 @@ final class LeaderContact {
     }
   }
 
-  /**
-   * Says whether a full window keeps this node from applying its log. The leader may meanwhile
-   * drain and forget the writes that a run on this node's old state would be validated against.
-   */
-  void setLacksRoom(boolean lacks) {
-    lacksRoom = lacks;
+  /** Says whether a run on this node's state could be too old for the leader to validate. */
+  void setBehind(boolean behind) {
+    isBehind = behind;
   }
 
   /** Only a leader's own consent ends its term before its lease. */
@@ -177,10 +171,7 @@ final class LeaderContact {
 
   /** Whether a run that started now could be proposed, and would be of use. */
   boolean canPropose() {
-    return replicaStatus.serving()
-        && hasLeader()
-        && !lacksRoom
-        && reachedSeqno() - replicaStatus.applied().seqno() <= LAG_VERSIONS;
+    return replicaStatus.serving() && hasLeader() && !isBehind;
   }
 
   /** False for a write that is confined to a term which this node no longer leads. */

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
+import io.tidemark.replica.flow.Lag;
 import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.message.Delegated;
@@ -240,7 +241,7 @@ public final class Proposer implements WriteFlow {
     ReplicaStatus status = replica.replicaStatus();
     boolean hasLease = status.hasLease(clock.getAsLong());
     boolean hasLed = status.leading() && status.committed().term() == status.term();
-    return hasLed ? hasLease : (hasLease || !outOfTouch) && !replica.farBehind();
+    return hasLed ? hasLease : (hasLease || !outOfTouch) && !replica.lag().hasLasted();
   }
 
   @Override
@@ -332,12 +333,12 @@ public final class Proposer implements WriteFlow {
       sampledNanos = nowNanos;
     }
     watchdog.allowForPause(dispatcher.working(), nowNanos - lastNanos);
-    if (contact.update(replicaStatus, !replica.farBehind(), nowNanos)) {
+    if (contact.update(replicaStatus, !replica.lag().hasLasted(), nowNanos)) {
       writeQueue.beginTerm();
       inflight.beginTerm();
       electionBacklog.onNewLeader(nowNanos);
     }
-    contact.setLacksRoom(replica.lacksRoom());
+    contact.setBehind(replica.lag().holdsRuns(contact.reachedSeqno()));
     if (replica.isStarved()) {
       contact.excuseLapsedLease();
     }
@@ -426,8 +427,10 @@ public final class Proposer implements WriteFlow {
     inflight.giveUpOnThoseSentBy(lost ? nowNanos : nowNanos - Proposal.LONGEST_OFFER_NANOS);
     if (lost) {
       contact.stopWaiting();
+    }
+    if (lost || replica.lag().hasLasted()) {
       for (Submission write : writeQueue.removeOldest(_ -> true)) {
-        refuse(write, Gate.NO_LEADER, QueueErrors.NO_LEADER);
+        refuse(write, lost ? Gate.NO_LEADER : Gate.BEHIND, lost ? QueueErrors.NO_LEADER : Lag.REFUSAL);
       }
     }
     if (outOfTouch) {

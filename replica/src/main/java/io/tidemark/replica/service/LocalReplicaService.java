@@ -15,6 +15,7 @@ import io.tidemark.log.Floor;
 import io.tidemark.log.Membership;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.flow.Gate;
+import io.tidemark.replica.flow.Lag;
 import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.message.ReadIndex.Proof;
 import io.tidemark.replica.message.ReadIndex.Vouch;
@@ -42,9 +43,6 @@ import org.jspecify.annotations.Nullable;
  * What it hands to the core thread goes through queues that the next step reads.
  */
 public final class LocalReplicaService implements ReplicaService {
-  private static final TidemarkException FAR_BEHIND =
-      TidemarkException.unavailable(
-          "this node is far behind the leader, or stuck; ask another node");
 
   private final Replica replica;
   private final Store store;
@@ -79,9 +77,9 @@ public final class LocalReplicaService implements ReplicaService {
 
   @Override
   public void requireKeepingUp() {
-    if (replica.farBehind()) {
+    if (replica.lag().hasLasted()) {
       proposer.gates().addRefusal(Gate.BEHIND);
-      throw FAR_BEHIND;
+      throw Lag.REFUSAL;
     }
   }
 
@@ -268,8 +266,8 @@ public final class LocalReplicaService implements ReplicaService {
     if (known != null) {
       return completedFuture(known);
     }
-    return replica.farBehind()
-        ? CompletableFuture.failedFuture(FAR_BEHIND)
+    return replica.lag().hasLasted()
+        ? CompletableFuture.failedFuture(Lag.REFUSAL)
         : watch(id, until, nowNanos + ReadIndexClient.DEADLINE_NANOS);
   }
 

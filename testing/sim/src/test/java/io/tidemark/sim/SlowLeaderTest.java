@@ -24,6 +24,12 @@ class SlowLeaderTest {
     s.network.between(List.of(from), s.allBut(from), link -> link.throttle(8_000));
   }
 
+  private static void writeSteadily(Scenario s, Machine at) {
+    var move = s.clients.newMove().as(false, 0, Bank.Kind.PLAIN);
+    var _ = s.clients.write(at.running(), List.of(move));
+    s.world.after(5 * World.MS, () -> writeSteadily(s, at));
+  }
+
   /** From now on its process runs for 20 ms in every 100. */
   private static void starve(Scenario s, Machine machine) {
     machine.running().pause();
@@ -50,6 +56,36 @@ class SlowLeaderTest {
   @ValueSource(ints = {3, 5})
   void aLeaderOnANarrowLinkHandsOver(int voters) {
     assertThat(timeToHandOver(voters, SlowLeaderTest::narrowLinks)).isLessThan(ofSeconds(12));
+  }
+
+  @Test
+  void aLeaderWhoseLinkCollapsesHandsOverBeforeItHasABacklog() {
+    var s = new Scenario(7);
+    s.run(ofSeconds(5));
+    Machine old = s.leader();
+    writeSteadily(s, s.allBut(old).getFirst());
+    s.run(ofSeconds(5));
+
+    s.network.between(List.of(old), s.allBut(old), link -> link.throttle(8_000));
+    Duration took =
+        s.await("another leader", () -> s.allBut(old).stream().anyMatch(Scenario::inOffice));
+
+    assertThat(took).isLessThan(ofSeconds(3));
+    s.run(ofSeconds(2));
+    assertThat(s.clients.attempts()).extracting(Attempt::status).doesNotContain(TxStatus.INVALID);
+  }
+
+  @Test
+  void aLeaderStaysIfOnlyTheLinksOutOfItsRegionCollapse() {
+    Scenario s = settled(7);
+    long term = s.term();
+    List<Machine> home = s.region(s.leader().name().replaceAll("-.*", ""));
+    s.network.between(home, s.cluster.allBut(home), link -> link.throttle(1_000));
+
+    s.run(ofSeconds(3));
+
+    assertThat(s.term()).isEqualTo(term);
+    assertThat(s.leader().running().replica().report().writable()).isTrue();
   }
 
   @Test

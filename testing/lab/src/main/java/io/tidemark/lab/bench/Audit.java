@@ -85,6 +85,7 @@ final class Audit extends Scenario {
       session.headline(round);
       ObjectNode summary = session.summary();
       ObjectNode before = round.brief(round.lastPhase() - 1);
+      before.set("wait_stages", round.figures(round.lastPhase() - 1).get("wait_stages"));
       summary.set("before", before);
       summary.put("wait_p99_ratio", ratio(summary, before, "wait_p99_ms"));
       summary.put("excess_p99_ratio", ratio(summary, before, "excess_p99_ms"));

@@ -81,6 +81,11 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       description = "For grey: only these, as its report names them. Default: all.")
   List<String> faults = new ArrayList<>();
 
+  @Option(
+      names = "--pending",
+      description = "Have every transfer take its Pending ID, and then wait for its final status.")
+  boolean pending;
+
   @Option(names = "--seed", description = "Of the traffic and the faults. Default: a new one.")
   long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
@@ -133,6 +138,7 @@ public final class DrillCommand implements Verb, Callable<Integer> {
         accounts,
         nodes,
         depth,
+        pending,
         faults,
         seed,
         evidence == null ? Path.of("out", name + "-" + seed) : evidence,

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
  * @param rate the background load, in writes a second
  * @param length about how long the faults go on
  * @param depth how many versions the rollback drill undoes, at least
+ * @param asksForPending whether every transfer of the load takes its Pending ID first
  * @param faults the faults that the grey drill plays, in this order; all of them if empty
  * @param evidence where the record and the nodes' logs are kept if anything was wrong
  * @param progress takes a line for each step
@@ -21,6 +22,7 @@ public record Settings(
     int accounts,
     int voters,
     int depth,
+    boolean asksForPending,
     List<String> faults,
     long seed,
     Path evidence,

@@ -55,6 +55,9 @@ final class Trial implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     int connections = Math.min(MOST_CONNECTIONS, settings.rate() / WRITES_PER_CONNECTION);
+    if (settings.asksForPending()) {
+      traffic.followedPercent = 100;
+    }
     traffic.accounts = settings.accounts();
     traffic.banks = Math.clamp(connections / nodes.names().size(), 20, traffic.banks);
     load = Load.connect(cluster.get(), traffic, settings.seed(), connections);
