@@ -18,6 +18,7 @@ import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.consensus.replication.DiskReads;
 import io.tidemark.consensus.role.Follower;
 import io.tidemark.consensus.role.Leader;
+import io.tidemark.consensus.role.PlannedReboot;
 import io.tidemark.consensus.role.RaftRoles;
 import io.tidemark.consensus.role.RollCall;
 import io.tidemark.consensus.state.HardState;
@@ -217,6 +218,16 @@ public final class Consensus {
    */
   public boolean transferLeadership(String to) {
     return roles.current() instanceof Leader leader && leader.transferTo(to, clock.getAsLong());
+  }
+
+  /**
+   * Lets this member's machine reboot, even if the others have no majority without it. Call it after
+   * the last step of a process that stops on purpose, and then let the disk finish its writes.
+   */
+  public void prepareForReboot() {
+    if (!health.stalled()) {
+      PlannedReboot.prepare(state, log, roster, clock.getAsLong());
+    }
   }
 
   /** Keeps this member from leading, as it is about to stop. It still votes. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param boots the latest boot of each member that the node has heard of
  * @param floors proved commits that the node's committed log does not contain
  * @param loss why the disk ceased to be intact; empty if it is intact, or never was
+ * @param cleanStop how the last confirmed boot ended, if it prepared for a reboot
  */
 public record Vote(
     long term,
@@ -23,7 +24,8 @@ public record Vote(
     boolean intact,
     Map<NodeId, Long> boots,
     List<Floor> floors,
-    String loss) {
+    String loss,
+    @Nullable CleanStop cleanStop) {
   public static final Vote NONE = new Vote(0, null);
 
   private static final int NOBODY = -1;
@@ -38,7 +40,7 @@ public record Vote(
   }
 
   public Vote(long term, @Nullable String votedFor, boolean intact) {
-    this(term, votedFor, intact, Map.of(), List.of(), "");
+    this(term, votedFor, intact, Map.of(), List.of(), "", null);
   }
 
   /** A vote on a disk that is not known to be intact. */
@@ -48,7 +50,7 @@ public record Vote(
 
   /** This vote, on a disk that is now known to lack nothing. */
   public Vote trusted() {
-    return new Vote(term, votedFor, true, boots, floors, "");
+    return new Vote(term, votedFor, true, boots, floors, "", null);
   }
 
   /**
@@ -57,7 +59,7 @@ public record Vote(
    */
   public Vote distrusted(String reason) {
     String kept = reason.substring(0, Math.min(reason.length(), MAX_LOSS_CHARS));
-    return intact ? new Vote(term, votedFor, false, boots, floors, kept) : this;
+    return intact ? new Vote(term, votedFor, false, boots, floors, kept, null) : this;
   }
 
   /** Words for the operator. Ask only if the disk is not intact. */
@@ -66,15 +68,19 @@ public record Vote(
   }
 
   public Vote withBallot(long inTerm, @Nullable String node) {
-    return new Vote(inTerm, node, intact, boots, floors, loss);
+    return new Vote(inTerm, node, intact, boots, floors, loss, cleanStop);
   }
 
   public Vote withBoots(Map<NodeId, Long> latest) {
-    return new Vote(term, votedFor, intact, latest, floors, loss);
+    return new Vote(term, votedFor, intact, latest, floors, loss, cleanStop);
   }
 
   public Vote withFloors(List<Floor> kept) {
-    return kept.equals(floors) ? this : new Vote(term, votedFor, intact, boots, kept, loss);
+    return kept.equals(floors) ? this : new Vote(term, votedFor, intact, boots, kept, loss, cleanStop);
+  }
+
+  public Vote withCleanStop(@Nullable CleanStop stop) {
+    return new Vote(term, votedFor, intact, boots, floors, loss, stop);
   }
 
   /** Only the term and the vote. The rest is in the vote file alone. */

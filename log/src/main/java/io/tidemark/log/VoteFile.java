@@ -28,24 +28,29 @@ final class VoteFile {
   /** Ends the boots if floors or a loss follow. Release 0.2.0 reads only the ID after it. */
   private static final byte NO_NAME = 0;
 
+  /** Stands in place of a loss's length, if a clean stop follows. A lost disk has none. */
+  private static final short CLEAN_STOP = -1;
+
   private VoteFile() {}
 
   static void write(Disk disk, Vote vote) {
     byte[] fields = vote.encode();
     byte[] loss = vote.loss().getBytes(UTF_8);
     List<Floor> floors = vote.floors();
+    CleanStop stop = vote.cleanStop();
     var body =
         ByteBuffer.allocate(
             fields.length
                 + loss.length
                 + 1
                 + (vote.boots().size() + 1) * MAX_BOOT_BYTES
+                + (stop == null ? 0 : (stop.keepers().size() + 1) * MAX_BOOT_BYTES)
                 + floors.size() * MAX_FLOOR_BYTES);
     body.put(fields).put((byte) (vote.intact() ? 1 : 0));
     new TreeMap<>(vote.boots())
         .forEach(
             (node, boot) -> putText(body, node.name()).putInt(node.generation()).putLong(boot));
-    if (!floors.isEmpty() || loss.length > 0) {
+    if (!floors.isEmpty() || loss.length > 0 || stop != null) {
       // Of the floors that have no head, the highest says all.
       TxId atLeast =
           floors.stream()
@@ -53,11 +58,31 @@ final class VoteFile {
               .map(Floor::id)
               .max(TxId::compareTo)
               .orElse(TxId.ZERO);
-      putId(body.put(NO_NAME), atLeast).putShort((short) loss.length).put(loss);
+      putId(body.put(NO_NAME), atLeast);
+      if (stop == null) {
+        body.putShort((short) loss.length).put(loss);
+      } else {
+        putCleanStop(body.putShort(CLEAN_STOP), stop);
+      }
       floors.forEach(floor -> putIfItHasAHead(body, floor));
     }
     boolean hasHeads = floors.stream().anyMatch(floor -> floor.head() != null);
-    disk.replace(NAME, (hasHeads ? FORMAT : WITHOUT_HEADS).wrap(body.flip()));
+    disk.replace(NAME, (hasHeads || stop != null ? FORMAT : WITHOUT_HEADS).wrap(body.flip()));
+  }
+
+  private static void putCleanStop(ByteBuffer out, CleanStop stop) {
+    putId(out.putLong(stop.boot()), stop.last()).put((byte) stop.keepers().size());
+    stop.keepers().forEach(node -> putText(out, node.name()).putInt(node.generation()));
+  }
+
+  private static CleanStop getCleanStop(ByteBuffer in) {
+    long boot = in.getLong();
+    TxId last = getId(in);
+    var keepers = new ArrayList<NodeId>();
+    for (int left = in.get(); left > 0; left--) {
+      keepers.add(new NodeId(getText(in), in.getInt()));
+    }
+    return new CleanStop(boot, last, keepers);
   }
 
   private static void putIfItHasAHead(ByteBuffer out, Floor floor) {
@@ -115,12 +140,14 @@ final class VoteFile {
           .map(Floor::atLeast)
           .ifPresent(floors::add);
     }
-    byte[] loss = new byte[body.hasRemaining() ? body.getShort() : 0];
+    int lossBytes = body.hasRemaining() ? body.getShort() : 0;
+    CleanStop stop = lossBytes == CLEAN_STOP ? getCleanStop(body) : null;
+    byte[] loss = new byte[Math.max(0, lossBytes)];
     body.get(loss);
     while (body.hasRemaining()) {
       floors.add(getFloor(body));
     }
-    return (intact ? vote : vote.distrusted(new String(loss, UTF_8)))
+    return (intact ? vote.withCleanStop(stop) : vote.distrusted(new String(loss, UTF_8)))
         .withBoots(boots)
         .withFloors(floors);
   }

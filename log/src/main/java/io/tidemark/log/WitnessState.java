@@ -9,6 +9,9 @@ import java.nio.ByteBuffer;
  * @param committed an ID that it knew to be committed; it may have known of later ones
  */
 public record WitnessState(long bootId, Vote vote, TxId durable, TxId committed) {
+  /** Stands in place of a boot that has ended with a {@link CleanStop}, and must never resume. */
+  public static final long ENDED = 0;
+
   public WitnessState(long bootId, Vote vote, TxId durable) {
     this(bootId, vote, durable, TxId.ZERO);
   }

@@ -136,6 +136,16 @@ public final class Contact {
     return report != null && report.stalled();
   }
 
+  /** Whether it last said that its process was about to end. */
+  public boolean stopping() {
+    return report != null && report.stopping();
+  }
+
+  /** Whether it has vanished without notice, or has been gone for a minute. */
+  public boolean isInOutage(long now) {
+    return now - heardAt >= (stopping() ? timing.withdrawal() : timing.patience());
+  }
+
   /** The names of the members that, as it last said, do not answer it. */
   public List<String> unreached() {
     return report == null ? List.of() : report.unreached();

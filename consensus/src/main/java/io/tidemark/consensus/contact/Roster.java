@@ -139,6 +139,8 @@ public final class Roster {
         settings.region(),
         settings.protocol(),
         state.boots().isOnDisk(to),
+        state.boots().before(to),
+        health.stopping(),
         others().stream().filter(other -> !other.reachable(now)).map(Contact::name).toList(),
         state.sightings(),
         state.floors().proofs());

@@ -8,7 +8,9 @@ import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.NodeId;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -31,6 +33,9 @@ public final class Boots {
   private final NodeId self;
   private final Log disk;
   private final SortedMap<NodeId, Sighting> latest = new TreeMap<>();
+
+  /** For each of those, the highest other boot that this process has heard of. */
+  private final Map<NodeId, Long> prior = new HashMap<>();
 
   public Boots(NodeId self, Log disk) {
     this.self = self;
@@ -65,9 +70,13 @@ public final class Boots {
   /** A later boot is queued for the disk at once, and so gets there before any later entry. */
   public void hear(Sighting news) {
     Sighting known = latest.get(news.node());
+    if (known != null && known.boot() != news.boot()) {
+      prior.merge(news.node(), Math.min(known.boot(), news.boot()), Math::max);
+    }
     if (known == null ? !hasLeft(news.node()) : news.boot() > known.boot()) {
       latest.put(news.node(), news);
       latest.keySet().removeIf(this::hasLeft);
+      prior.keySet().retainAll(latest.keySet());
       var boots = new TreeMap<NodeId, Long>();
       latest.forEach((node, sighting) -> boots.put(node, sighting.boot()));
       disk.saveVote(disk.vote().withBoots(boots));
@@ -95,6 +104,11 @@ public final class Boots {
     byte[] name = node.name().getBytes(UTF_8);
     var out = ByteBuffer.allocate(1 + Long.BYTES + Integer.BYTES + name.length);
     return out.put(ENTRY_VERSION).putLong(boot).putInt(node.generation()).put(name).array();
+  }
+
+  /** The boot that came before this one, or zero if that is unknown or this is not the latest. */
+  public long before(Origin origin) {
+    return isSuperseded(origin) ? 0 : prior.getOrDefault(origin.node(), 0L);
   }
 
   public boolean isSuperseded(Origin origin) {

@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * having voted in it, and copies the most advanced log. It then knows at least as much as any
  * earlier boot of it can have promised. {@link Roll} says who must answer, and when that is enough.
  *
+ * <p>After a {@link PlannedReboot}, the voters that were running at the stop are enough.
+ *
  * <p>Answers come at different times, and in between a commit could move from members not yet asked
  * to members already asked. So the roll is called until two passes in a row find the same boots:
  * those all ran at one moment between the passes, and whichever held a commit then still does.
@@ -73,6 +75,10 @@ public final class RollCall implements RaftRole {
   private long askedAt = NEVER;
   private @Nullable String obstacle;
   private @Nullable LogCopy copy;
+
+  /** Whether the keepers of a clean stop have vouched for this disk, in place of all voters. */
+  private boolean isVouchedFor;
+
   private @Nullable Stop stop;
   private long judgedAt = NEVER;
 
@@ -192,10 +198,10 @@ public final class RollCall implements RaftRole {
     return next.unattached(now + timing.heartbeat() + roster.turn(now));
   }
 
-  /** A cluster that is being founded has no archive yet. */
+  /** A cluster that is being founded has no archive yet, and one with keepers has not gone back. */
   private boolean awaitsArchive() {
     State archive = floors.archive().state();
-    return (archive == State.NOT_REACHED || archive == State.TAKEN_OVER) && log.hasBegun();
+    return ((archive == State.NOT_REACHED && !isVouchedFor) || archive == State.TAKEN_OVER) && log.hasBegun();
   }
 
   /** A commit that was made during the copy need not be in it. */
@@ -268,6 +274,9 @@ public final class RollCall implements RaftRole {
     Roll roll = rollSince(passBeganAt, now);
     if (roll.absent().stream().allMatch(state::isGivenUp) && roll.yetToRemember().isEmpty()) {
       endPass(roll, now);
+    } else if (keepersVouch(now)) {
+      endPass(roll, now);
+      isVouchedFor = copy != null;
     }
     if (copy == null && now - askedAt >= timing.heartbeat()) {
       askedAt = now;
@@ -276,6 +285,11 @@ public final class RollCall implements RaftRole {
       asked.addAll(roll.othersToAsk());
       asked.forEach(name -> host.send(name, hello));
     }
+  }
+
+  private boolean keepersVouch(long now) {
+    Report own = roster.report(state.origin(), now, now);
+    return !state.isRecovering() && PlannedReboot.isVouchedFor(state, own, answers, passBeganAt);
   }
 
   private void endPass(Roll roll, long now) {

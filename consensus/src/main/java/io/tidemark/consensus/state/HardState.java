@@ -12,6 +12,7 @@ import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.rejoin.Boots;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.consensus.rejoin.Roll;
+import io.tidemark.log.CleanStop;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
 import io.tidemark.log.NodeId;
@@ -221,6 +222,25 @@ public final class HardState {
     recovery = null;
     host.witness(witnessed);
     host.note("is confirmed by " + how);
+  }
+
+  /**
+   * Ends this boot, which must take no further step. The witness goes first: a boot that resumed
+   * after its clean stop had been copied would make promises that the copy lacks.
+   */
+  public void endBoot(List<NodeId> keepers) {
+    confirmed = false;
+    host.witness(
+        new WitnessState(
+            WitnessState.ENDED, witnessed.vote(), witnessed.durable(), witnessed.committed()));
+    disk.saveVote(disk.vote().withCleanStop(new CleanStop(boot, log.last(), keepers)));
+    host.note("may reboot: " + keepers + " can confirm it afterwards, if all of them are running");
+  }
+
+  /** How this disk's last confirmed boot ended, if that was cleanly and nothing is lost since. */
+  public @Nullable CleanStop cleanStop() {
+    CleanStop stop = disk.vote().cleanStop();
+    return stop != null && log.contains(stop.last()) ? stop : null;
   }
 
   /** Stops counting until a roll call or a leader confirms this boot again. */

@@ -61,6 +61,8 @@ class RollTest {
         "east",
         Membership.FIRST_PROTOCOL,
         true,
+        0,
+        false,
         List.of(),
         List.of(),
         Proofs.NONE);

@@ -44,6 +44,9 @@ public final class StartRules {
     if (witness == null) {
       return new Rejoin("there is no witness, as after a reboot", false);
     }
+    if (witness.bootId() == WitnessState.ENDED) {
+      return new Rejoin("it was stopped during an outage, and prepared for a reboot", false);
+    }
     return keepsLog(witness, evidence.log())
         ? new Resume(witness)
         : new Rejoin("the log was being truncated when the last process ended", false);

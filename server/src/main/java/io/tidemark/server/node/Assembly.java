@@ -3,6 +3,9 @@ package io.tidemark.server.node;
 import com.google.common.primitives.Longs;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.log.Log;
+import java.time.Duration;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.host.ConsensusSettings;
@@ -77,6 +80,9 @@ import org.slf4j.LoggerFactory;
 final class Assembly implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Assembly.class);
 
+  /** How long a stop waits for the disk to record it. */
+  private static final Duration LAST_SYNC = Duration.ofSeconds(10);
+
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Storage storage;
   private final History history;
@@ -94,6 +100,7 @@ final class Assembly implements AutoCloseable {
   private final LeadersHash leadersHash = new LeadersHash();
   private volatile NodeConfig config;
   private volatile Membership members;
+  private boolean exiting;
 
   /** Whether the cluster has committed this release's protocol, so that new formats may begin. */
   private volatile boolean isClusterUpgraded;
@@ -268,6 +275,26 @@ final class Assembly implements AutoCloseable {
     front.drain();
   }
 
+  /** Stops the node for good, as the process is about to end. */
+  void exit() {
+    retire();
+    exiting = true;
+    close();
+  }
+
+  private void prepareForRebootIfExiting(Replica stopped) {
+    Log log = storage.log().log();
+    long ticket = log.ticket();
+    if (exiting) {
+      stopped.consensus().prepareForReboot();
+    }
+    long deadlineNanos = System.nanoTime() + LAST_SYNC.toNanos();
+    while (log.ticket() > Math.max(ticket, log.durableTicket())
+        && System.nanoTime() - deadlineNanos < 0) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(5));
+    }
+  }
+
   /** Hands leadership over if this node has it, so that stopping it costs no election. */
   private void stepAside() {
     if (replica.replicaStatus().leading()) {
@@ -355,6 +382,7 @@ final class Assembly implements AutoCloseable {
     core.afterStep(() -> noteMembership(replica));
     disks.start(replica.consensus()::isSyncUrgent);
     keepLogbook(replica, core, onFailure);
+    own(() -> prepareForRebootIfExiting(replica)); // Once the core has stopped, and before the disks.
     own(core).attach(replica);
     // Its peers may need its vote. Any other start waits for the client port, in the constructor.
     if (storage.decision() instanceof StartDecision.Resume) {

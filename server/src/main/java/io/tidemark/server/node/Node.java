@@ -133,8 +133,7 @@ public final class Node implements AutoCloseable {
     if (stopped.getCount() > 0) {
       supervisor.close();
       if (assembly != null) {
-        assembly.retire();
-        assembly.close();
+        assembly.exit();
       }
       folder.close();
       stopped.countDown();

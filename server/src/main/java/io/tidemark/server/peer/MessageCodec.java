@@ -295,6 +295,8 @@ public final class MessageCodec {
         .setRegion(m.region())
         .setProtocol(m.protocol())
         .setRemembers(m.remembers())
+        .setPriorBoot(m.priorBoot())
+        .setStopping(m.stopping())
         .addAllUnreached(m.unreached());
   }
 
@@ -320,6 +322,8 @@ public final class MessageCodec {
         m.getRegion(),
         m.getProtocol(),
         m.getRemembers(),
+        m.getPriorBoot(),
+        m.getStopping(),
         List.copyOf(m.getUnreachedList()),
         sightings,
         proofs);

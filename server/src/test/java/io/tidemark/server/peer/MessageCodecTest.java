@@ -107,6 +107,8 @@ class MessageCodecTest {
               "east",
               5,
               true,
+              11,
+              true,
               List.of("b"),
               SEEN,
               PROOFS),

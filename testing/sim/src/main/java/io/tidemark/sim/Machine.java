@@ -280,7 +280,9 @@ final class Machine {
   void witness(WitnessState state) {
     witness = state;
     // Only a confirmed node writes its witness, but one that resumes from an image is mistaken.
-    forgetful &= outdatedWitness != null && outdatedWitness.bootId() == state.bootId();
+    forgetful &=
+        state.bootId() == WitnessState.ENDED
+            || (outdatedWitness != null && outdatedWitness.bootId() == state.bootId());
   }
 
   void clearWitness() {
@@ -333,6 +335,18 @@ final class Machine {
           new Folder(
               folder.disk(), folder.engine().afterCrash(), folder.checkpoint(), folder.label());
     }
+  }
+
+  /** Ends a process that has retired, as a node does on SIGTERM. */
+  void stopCleanly() {
+    if (node != null) {
+      node.replica().consensus().prepareForReboot();
+      if (witness != null && witness.bootId() == WitnessState.ENDED) {
+        world.tally().count("stop that prepared for a reboot");
+      }
+      node.storage().writeAll();
+    }
+    kill();
   }
 
   /** Cuts the power, perhaps in the middle of a write. */

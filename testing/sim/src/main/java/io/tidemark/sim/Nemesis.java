@@ -42,6 +42,7 @@ final class Nemesis {
     BOTCHED_HANDOVER,
     STRANDED_RUN,
     MOVE,
+    PLANNED_REBOOT,
     REINSTALL_ALL,
     OLD_FOLDERS,
     LOST_STATE,
@@ -173,6 +174,7 @@ final class Nemesis {
       case REINSTALL_ALL -> wrongDisks.begin(Machine::reinstall);
       case OLD_FOLDERS -> new OldFolders(cluster, this, wrongDisks).begin();
       case LOST_STATE -> loseData(victim, Machine::loseState);
+      case PLANNED_REBOOT -> plots.plannedReboot(victim);
       case MOVE -> plots.moveAndReturn(victim);
       case REPLACE -> members.replace(victim);
       case RETURN -> members.returnOfTheReplaced(victim);

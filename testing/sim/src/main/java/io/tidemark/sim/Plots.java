@@ -2,8 +2,10 @@ package io.tidemark.sim;
 
 import io.tidemark.consensus.message.Message;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
@@ -20,6 +22,7 @@ final class Plots {
   private final Nemesis nemesis;
   private final List<Trap> traps = new ArrayList<>();
   private List<Machine> deaf = List.of();
+  private boolean rebooting;
 
   Plots(Cluster cluster, Nemesis nemesis) {
     this.cluster = cluster;
@@ -32,6 +35,59 @@ final class Plots {
   /** Acts on the sender and receiver of the next such message, before it leaves. */
   void onNext(Predicate<Message> trigger, BiConsumer<Machine, Machine> action) {
     traps.add(new Trap(trigger, action));
+  }
+
+  /**
+   * A member is stopped and rebooted while the largest possible minority is cut off. It then commits
+   * with one side or the other, and returns to the opposite one on an image of that stop.
+   */
+  void plannedReboot(Machine member) {
+    if (rebooting) {
+      return;
+    }
+    rebooting = true;
+    List<Machine> peers = new ArrayList<>(others(member));
+    Collections.shuffle(peers, world.random());
+    List<Machine> away = peers.subList(0, peers.size() / 2);
+    List<Machine> keepers = peers.subList(away.size(), peers.size());
+    boolean changesSides = world.chance(0.5);
+    cutOffOnly(away);
+    nemesis.after(
+        world.millis(1000, 1300),
+        () -> {
+          restart(member, Machine::stopCleanly, Machine::powerOff, Machine::backUp);
+          nemesis.after(700 * World.MS, () -> cutOffOnly(changesSides ? keepers : away));
+          nemesis.after(
+              world.millis(1200, 2500),
+              () -> {
+                cutOffOnly(changesSides ? away : keepers);
+                if (nemesis.mayLoseData(member)) {
+                  restart(member, Machine::powerOff, Machine::restoreBackup);
+                }
+                nemesis.after(world.millis(1000, 2000), this::endPlannedReboot);
+              });
+        });
+  }
+
+  private void endPlannedReboot() {
+    cutOffOnly(List.of());
+    rebooting = false;
+  }
+
+  @SafeVarargs
+  private static void restart(Machine machine, Consumer<Machine>... meanwhile) {
+    Node node = machine.node();
+    if (node == null || !node.midStep()) {
+      for (Consumer<Machine> step : meanwhile) {
+        step.accept(machine);
+      }
+      machine.start();
+    }
+  }
+
+  private void cutOffOnly(List<Machine> side) {
+    network.between(cluster.machines(), cluster.machines(), Network.Link::heal);
+    cluster.isolate(side);
   }
 
   /** A minority has long been asking for votes when the leader's backers all restart. */

@@ -193,6 +193,13 @@ final class Storage {
     }
   }
 
+  /** Writes what is queued, as the process ends on purpose. */
+  void writeAll() {
+    for (int steps = 0; steps < 3 && !machine.diskStalled(); steps++) {
+      files.writer().step();
+    }
+  }
+
   /** Gets some way through what is queued, as the power goes. */
   void writePartly() {
     machine.folder().disk().failAfter(world.random().nextInt(5));

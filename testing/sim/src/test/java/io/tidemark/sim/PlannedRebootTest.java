@@ -1,0 +1,106 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A voter is stopped on purpose and rebooted, while the others have no majority without it. */
+class PlannedRebootTest {
+  private static void stopCleanly(Scenario s, Machine machine) {
+    machine.running().service().retire();
+    s.run(ofSeconds(2));
+    machine.stopCleanly();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eachSurvivorOfALostRegionCanBeStoppedInTurn(boolean reboots) {
+    var s = new Scenario(7);
+    s.region("east").forEach(Machine::powerOff);
+    List<Machine> survivors = s.cluster.allBut(s.region("east"));
+    TxId first = s.commit(s.leaderAmong(survivors));
+
+    for (Machine machine : survivors) {
+      stopCleanly(s, machine);
+      if (reboots) {
+        machine.powerOff();
+      }
+      s.run(ofSeconds(2));
+      machine.start();
+      s.commit(s.leaderAmong(survivors));
+    }
+
+    s.healAndSettle();
+    s.assertEverywhere(first, TxStatus.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anImageOfTheStopIsNotConfirmedAgain(boolean meetsItsKeeper) {
+    var s = new Scenario(3);
+    Machine rebooted = s.machine("central-1");
+    Machine keeper = s.machine("east-1");
+    Machine away = s.machine("west-1");
+    away.kill();
+    stopCleanly(s, rebooted);
+    rebooted.powerOff();
+    rebooted.backUp();
+    rebooted.start();
+    s.await("it serves", () -> rebooted.running().replicaStatus().serving());
+    Machine holder = meetsItsKeeper ? away : keeper;
+    Machine ignorant = meetsItsKeeper ? keeper : away;
+    ignorant.kill();
+    holder.start();
+    s.run(ofSeconds(4));
+    TxId id = s.commit(s.leader());
+
+    holder.kill();
+    rebooted.powerOff();
+    rebooted.restoreBackup();
+    rebooted.start();
+    ignorant.start();
+    s.run(ofSeconds(10));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    s.healAndSettle();
+    s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+
+  @Test
+  void theStoppedMachineCannotResumeOnceItsCloneIsConfirmed() {
+    var s = new Scenario(3);
+    Machine moved = s.machine("central-1");
+    s.machine("west-1").kill();
+    stopCleanly(s, moved);
+    Machine.Image original = moved.moveToSpare(true);
+    moved.start();
+    s.run(ofSeconds(4));
+    TxId id = s.commit(s.leader());
+
+    s.machine("east-1").kill();
+    moved.goBackTo(original);
+    moved.start();
+    s.machine("west-1").start();
+    s.run(ofSeconds(10));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    s.healAndSettle();
+    s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+
+  @Test
+  void anyMajorityOfAClusterThatWasStoppedNodeByNodeStartsAgain() {
+    var s = new Scenario(3);
+    s.cluster.machines().forEach(machine -> stopCleanly(s, machine));
+
+    s.cluster.machines().subList(0, 2).forEach(Machine::start);
+
+    assertThat(s.commit(s.leader()).term()).isGreaterThan(1);
+  }
+}
