@@ -221,8 +221,9 @@ public final class Consensus {
   }
 
   /**
-   * Lets this member's machine reboot, even if the others have no majority without it. Call it after
-   * the last step of a process that stops on purpose, and then let the disk finish its writes.
+   * Lets this member's machine reboot, even if the others have no majority without it. Call it
+   * after the last step of a process that stops on purpose, and then let the disk finish its
+   * writes.
    */
   public void prepareForReboot() {
     if (!health.stalled()) {

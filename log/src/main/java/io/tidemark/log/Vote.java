@@ -76,7 +76,9 @@ public record Vote(
   }
 
   public Vote withFloors(List<Floor> kept) {
-    return kept.equals(floors) ? this : new Vote(term, votedFor, intact, boots, kept, loss, cleanStop);
+    return kept.equals(floors)
+        ? this
+        : new Vote(term, votedFor, intact, boots, kept, loss, cleanStop);
   }
 
   public Vote withCleanStop(@Nullable CleanStop stop) {

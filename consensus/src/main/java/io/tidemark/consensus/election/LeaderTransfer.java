@@ -270,7 +270,8 @@ public final class LeaderTransfer {
     }
     boolean drains = cause != Cause.OTHER && commitLag > timing.lease() / 2;
     attempt =
-        new Attempt(successor, cause, reason, now + (drains ? timing.commitLag() : timing.patience()));
+        new Attempt(
+            successor, cause, reason, now + (drains ? timing.commitLag() : timing.patience()));
     begunAt = now;
     progressedAt = now;
   }

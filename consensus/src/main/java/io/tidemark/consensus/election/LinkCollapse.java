@@ -50,7 +50,8 @@ final class LinkCollapse {
     }
     double rate = (double) Math.max(0, arrived - arrivedBytes) / elapsed;
     recentRate += Math.min(1, (double) elapsed / timing.slow()) * (rate - recentRate);
-    usualRate += Math.min(1, (double) elapsed / timing.backlog()) * (rate - usualRate);
+    long memory = recentRate > usualRate ? timing.patience() : timing.backlog();
+    usualRate += Math.min(1, (double) elapsed / memory) * (recentRate - usualRate);
     queuedNanos = hearsNeighbour && 2 * recentRate < usualRate ? shortestQueue : 0;
     arrivedBytes = arrived;
     updatedAt = now;

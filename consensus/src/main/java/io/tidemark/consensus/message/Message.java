@@ -225,7 +225,8 @@ public sealed interface Message {
    * @param founded false if its log has no list, and {@code members} is from its configuration
    * @param protocol the newest version of the peer protocol that it speaks
    * @param remembers whether it has {@code toBoot} on its disk
-   * @param priorBoot the asker's boot before {@code toBoot}, as far as it knows; zero if it does not
+   * @param priorBoot the asker's boot before {@code toBoot}, as far as it knows; zero if it does
+   *     not
    * @param stopping whether its process is about to end
    * @param unreached the names of the members that do not answer it
    */

@@ -52,7 +52,8 @@ public final class PlannedReboot {
    * @param own what this member says of itself
    * @param since answers to earlier hellos do not count
    */
-  static boolean isVouchedFor(HardState state, Report own, Map<NodeId, Report> answers, long since) {
+  static boolean isVouchedFor(
+      HardState state, Report own, Map<NodeId, Report> answers, long since) {
     CleanStop stop = state.cleanStop();
     return stop != null
         && stop.keepers().stream()

@@ -430,7 +430,8 @@ public final class Proposer implements WriteFlow {
     }
     if (lost || replica.lag().hasLasted()) {
       for (Submission write : writeQueue.removeOldest(_ -> true)) {
-        refuse(write, lost ? Gate.NO_LEADER : Gate.BEHIND, lost ? QueueErrors.NO_LEADER : Lag.REFUSAL);
+        refuse(
+            write, lost ? Gate.NO_LEADER : Gate.BEHIND, lost ? QueueErrors.NO_LEADER : Lag.REFUSAL);
       }
     }
     if (outOfTouch) {

@@ -1,14 +1,13 @@
 package io.tidemark.server.node;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import com.google.common.util.concurrent.Uninterruptibles;
-import io.tidemark.log.Log;
-import java.time.Duration;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.host.ConsensusSettings;
+import io.tidemark.log.Log;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
@@ -59,6 +58,7 @@ import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -382,7 +382,9 @@ final class Assembly implements AutoCloseable {
     core.afterStep(() -> noteMembership(replica));
     disks.start(replica.consensus()::isSyncUrgent);
     keepLogbook(replica, core, onFailure);
-    own(() -> prepareForRebootIfExiting(replica)); // Once the core has stopped, and before the disks.
+    own(
+        () ->
+            prepareForRebootIfExiting(replica)); // Once the core has stopped, and before the disks.
     own(core).attach(replica);
     // Its peers may need its vote. Any other start waits for the client port, in the constructor.
     if (storage.decision() instanceof StartDecision.Resume) {

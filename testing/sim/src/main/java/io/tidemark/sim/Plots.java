@@ -38,8 +38,8 @@ final class Plots {
   }
 
   /**
-   * A member is stopped and rebooted while the largest possible minority is cut off. It then commits
-   * with one side or the other, and returns to the opposite one on an image of that stop.
+   * A member is stopped and rebooted while the largest possible minority is cut off. It then
+   * commits with one side or the other, and returns to the opposite one on an image of that stop.
    */
   void plannedReboot(Machine member) {
     if (rebooting) {

@@ -66,11 +66,11 @@ class SlowLeaderTest {
     writeSteadily(s, s.allBut(old).getFirst());
     s.run(ofSeconds(5));
 
-    s.network.between(List.of(old), s.allBut(old), link -> link.throttle(8_000));
+    s.network.between(List.of(old), s.allBut(old), link -> link.throttle(2_000));
     Duration took =
         s.await("another leader", () -> s.allBut(old).stream().anyMatch(Scenario::inOffice));
 
-    assertThat(took).isLessThan(ofSeconds(3));
+    assertThat(took).isLessThan(ofSeconds(2));
     s.run(ofSeconds(2));
     assertThat(s.clients.attempts()).extracting(Attempt::status).doesNotContain(TxStatus.INVALID);
   }

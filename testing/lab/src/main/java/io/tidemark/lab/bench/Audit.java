@@ -1,5 +1,7 @@
 package io.tidemark.lab.bench;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.lab.load.Load;
 import io.tidemark.lab.load.report.Figures;
@@ -11,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -68,7 +69,9 @@ final class Audit extends Scenario {
     long cacheBytes = Cold.dataBytes(traffic) / Cold.COLD_RATIO;
     try (var auditors = new Auditors(session);
         PageCacheDrops drops =
-            cold ? venue.local().map(on -> new PageCacheDrops(on, cacheBytes)).orElse(null) : null) {
+            cold
+                ? venue.local().map(on -> new PageCacheDrops(on, cacheBytes)).orElse(null)
+                : null) {
       Executor atOpening = CompletableFuture.delayedExecutor(opening.toMillis(), MILLISECONDS);
       var readBefore =
           CompletableFuture.supplyAsync(

@@ -91,7 +91,10 @@ final class PageCacheDrops implements AutoCloseable {
 
   private static void dropValuesIn(Path folder) {
     try (Stream<Path> files = Files.walk(folder)) {
-      files.map(Path::toString).filter(name -> name.endsWith(".blob")).forEach(PageCacheDrops::drop);
+      files
+          .map(Path::toString)
+          .filter(name -> name.endsWith(".blob"))
+          .forEach(PageCacheDrops::drop);
     } catch (IOException | UncheckedIOException _) {
       // A file was deleted meanwhile. The next drop takes the rest.
     }

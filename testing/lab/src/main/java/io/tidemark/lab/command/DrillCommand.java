@@ -63,6 +63,11 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       description = "About how long the faults go on. Default: ${DEFAULT-VALUE}.")
   int seconds = 45;
 
+  @Option(
+      names = "--warm-up",
+      description = "Seconds of load before the faults. Default: 2 to 24, by the rate.")
+  @Nullable Integer warmUp;
+
   @Option(names = "--accounts", description = "Default: ${DEFAULT-VALUE}.")
   int accounts = 200_000;
 
@@ -132,8 +137,10 @@ public final class DrillCommand implements Verb, Callable<Integer> {
   }
 
   private Settings settings(Drill like) {
+    int perSecond = rate == null ? like.usualRate() : rate;
     return new Settings(
-        rate == null ? like.usualRate() : rate,
+        perSecond,
+        Duration.ofSeconds(warmUp == null ? Math.clamp(perSecond / 3_000, 2, 24) : warmUp),
         Duration.ofSeconds(seconds),
         accounts,
         nodes,

@@ -17,7 +17,9 @@ final class Grey {
   static void play(Stage stage) throws IOException {
     List<String> chosen = stage.settings.faults();
     List<GreyFault> faults =
-        (chosen.isEmpty() ? Arrays.stream(GreyFault.values()) : chosen.stream().map(GreyFault::named))
+        (chosen.isEmpty()
+                ? Arrays.stream(GreyFault.values())
+                : chosen.stream().map(GreyFault::named))
             .filter(fault -> !fault.needsFaultyDisk() || FaultyDisk.isAvailable())
             .toList();
     try (var progress = Executors.newSingleThreadScheduledExecutor()) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
  * How hard and how long a drill runs.
  *
  * @param rate the background load, in writes a second
+ * @param warmUp for how long the load rises before the first fault
  * @param length about how long the faults go on
  * @param depth how many versions the rollback drill undoes, at least
  * @param asksForPending whether every transfer of the load takes its Pending ID first
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
  */
 public record Settings(
     int rate,
+    Duration warmUp,
     Duration length,
     int accounts,
     int voters,
@@ -29,8 +31,9 @@ public record Settings(
     Consumer<String> progress) {
 
   public Settings {
-    if (rate < 1 || !length.isPositive() || depth < 1) {
-      throw new IllegalArgumentException("the rate, the seconds and the depth must be above zero");
+    if (rate < 1 || !length.isPositive() || !warmUp.isPositive() || depth < 1) {
+      throw new IllegalArgumentException(
+          "the rate, the warm-up, the seconds and the depth must be above zero");
     }
     faults.forEach(GreyFault::named);
     if (voters < 3) {

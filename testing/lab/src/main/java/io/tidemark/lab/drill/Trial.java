@@ -71,7 +71,7 @@ final class Trial implements AutoCloseable {
     load.watch().listen(limits::record);
     probes = new Probes(cluster, nodes, history, settings.seed());
     probes.start();
-    Duration warmUp = Duration.ofSeconds(Math.clamp(settings.rate() / 3_000, 2, 24));
+    Duration warmUp = settings.warmUp();
     drive =
         load.start(
             Schedule.warmUp(settings.rate(), warmUp).then(settings.rate(), Duration.ofDays(1)),
