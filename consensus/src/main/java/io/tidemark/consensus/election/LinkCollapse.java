@@ -24,7 +24,10 @@ final class LinkCollapse {
   private double recentRate;
   private double usualRate;
 
-  private long queuedNanos;
+  private boolean suspected;
+
+  /** For how long it has been suspected of late. A pause may clear the queue for a moment. */
+  private long suspectedNanos;
 
   LinkCollapse(Timing timing, Followers followers, long now) {
     this.timing = timing;
@@ -52,18 +55,20 @@ final class LinkCollapse {
     recentRate += Math.min(1, (double) elapsed / timing.slow()) * (rate - recentRate);
     long memory = recentRate > usualRate ? timing.patience() : timing.backlog();
     usualRate += Math.min(1, (double) elapsed / memory) * (recentRate - usualRate);
-    queuedNanos = hearsNeighbour && 2 * recentRate < usualRate ? shortestQueue : 0;
+    suspected = hearsNeighbour && shortestQueue > timing.lease() / 4 && 2 * recentRate < usualRate;
+    long change = suspected ? Math.min(elapsed, timing.heartbeat()) : -elapsed / 4;
+    suspectedNanos = Math.clamp(suspectedNanos + change, 0, timing.lease());
     arrivedBytes = arrived;
     updatedAt = now;
   }
 
-  /** Whether writes should pause, which costs little even if the link is only stalled: 100 ms. */
+  /** Whether writes should pause, which costs little even if the link is only stalled. */
   boolean isSuspected() {
-    return queuedNanos > timing.lease() / 4;
+    return suspected;
   }
 
-  /** Whether the queue is longer than one retransmission by TCP can explain: 400 ms. */
+  /** Whether it has lasted for longer than one retransmission by TCP can explain. */
   boolean isCertain() {
-    return queuedNanos > timing.lease();
+    return suspectedNanos > timing.poll();
   }
 }

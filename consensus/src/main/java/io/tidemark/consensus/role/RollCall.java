@@ -201,8 +201,8 @@ public final class RollCall implements RaftRole {
   /** A cluster that is being founded has no archive yet, and one with keepers has not gone back. */
   private boolean awaitsArchive() {
     State archive = floors.archive().state();
-    return ((archive == State.NOT_REACHED && !isVouchedFor) || archive == State.TAKEN_OVER)
-        && log.hasBegun();
+    boolean mayBeAhead = archive == State.NOT_REACHED && !isVouchedFor;
+    return (mayBeAhead || archive == State.TAKEN_OVER) && log.hasBegun();
   }
 
   /** A commit that was made during the copy need not be in it. */

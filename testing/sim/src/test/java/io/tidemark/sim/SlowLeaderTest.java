@@ -27,7 +27,7 @@ class SlowLeaderTest {
   private static void writeSteadily(Scenario s, Machine at) {
     var move = s.clients.newMove().as(false, 0, Bank.Kind.PLAIN);
     var _ = s.clients.write(at.running(), List.of(move));
-    s.world.after(5 * World.MS, () -> writeSteadily(s, at));
+    s.world.after(World.MS, () -> writeSteadily(s, at));
   }
 
   /** From now on its process runs for 20 ms in every 100. */
@@ -66,7 +66,7 @@ class SlowLeaderTest {
     writeSteadily(s, s.allBut(old).getFirst());
     s.run(ofSeconds(5));
 
-    s.network.between(List.of(old), s.allBut(old), link -> link.throttle(2_000));
+    s.network.between(List.of(old), s.allBut(old), link -> link.throttle(10_000));
     Duration took =
         s.await("another leader", () -> s.allBut(old).stream().anyMatch(Scenario::inOffice));
 
