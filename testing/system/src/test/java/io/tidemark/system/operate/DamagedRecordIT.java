@@ -37,7 +37,7 @@ class DamagedRecordIT {
         var notes = Notes.in(cluster)) {
       var shell = new Shell(folder);
       List<String> names = cluster.file().names();
-      var account = Map.of("name", "north/a", "currency", "EUR", "balance", 0);
+      var account = Map.of("account", "north/a", "currency", "EUR", "balance", 0);
       notes.client().write(Write.call(Ledger.OPEN, Map.of("accounts", List.of(account))));
       var funding = Map.of("account", "north/a", "amount", 1, "currency", "EUR", "reference", "f");
       long funded = notes.client().write(Write.call(Ledger.FUND, funding)).id().seqno();
