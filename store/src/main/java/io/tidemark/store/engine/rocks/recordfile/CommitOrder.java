@@ -4,7 +4,7 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.rocks.recordformat.FileBytes;
 import io.tidemark.store.engine.rocks.recordformat.FileIndex;
-import io.tidemark.store.engine.rocks.recordformat.Frames;
+import io.tidemark.store.engine.rocks.recordformat.RecordFrames;
 import io.tidemark.store.engine.rocks.recordformat.RecordRow;
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +19,7 @@ final class CommitOrder implements Cursor {
   private final List<RecordFile> span;
   private final RecordRow row = new RecordRow();
   private int fileIndex;
-  private @Nullable Frames frames;
+  private @Nullable RecordFrames frames;
 
   CommitOrder(RecordFiles files, long after, long through, Runnable requireKept) {
     this.requireKept = requireKept;
@@ -61,7 +61,8 @@ final class CommitOrder implements Cursor {
   private boolean nextInFile(FileIndex index, FileBytes bytes) throws IOException {
     long fileAfter = span.get(fileIndex).after();
     if (frames == null) {
-      frames = new Frames(bytes, fileAfter, index.offsetBefore(after), index.offsetAfter(through));
+      frames =
+          new RecordFrames(bytes, fileAfter, index.offsetBefore(after), index.offsetAfter(through));
     }
     while (frames.next()) {
       if (RecordRow.seqnoIn(frames.body(), fileAfter) > after) {

@@ -7,7 +7,7 @@ import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordSource;
-import io.tidemark.store.engine.rocks.recordformat.Frames;
+import io.tidemark.store.engine.rocks.recordformat.RecordFrames;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -55,7 +55,7 @@ public final class FileList {
     }
     Path path = folder.resolve(HINT_NAME);
     try (PlainFile file = PlainFile.toRead(path)) {
-      var hint = new Frames(file, 0, 0, Ints.saturatedCast(file.size()));
+      var hint = new RecordFrames(file, 0, 0, Ints.saturatedCast(file.size()));
       ByteReader in = hint.next() ? hint.body() : new ByteReader();
       if (in.getNumber() < through) {
         throw new FormatException("it is older than the state");
@@ -85,10 +85,10 @@ public final class FileList {
   void writeHint(Path folder, long through) throws IOException {
     OpenPart part = Objects.requireNonNull(open);
     var out = new ByteWriter(128);
-    int start = Frames.begin(out);
+    int start = RecordFrames.begin(out);
     out.putNumber(through)
         .putNumber(finished.isEmpty() ? part.after() : finished.getFirst().after());
-    Frames.end(part.encode(out), start, 0, 0);
+    RecordFrames.end(part.encode(out), start, 0, 0);
     try (PlainFile file = PlainFile.toWrite(folder.resolve(HINT_NAME))) {
       file.write(0, out.array(), out.size());
     }

@@ -5,10 +5,10 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
-import io.tidemark.store.engine.rocks.recordformat.Frames;
 import io.tidemark.store.engine.rocks.recordformat.GrowingIndex;
 import io.tidemark.store.engine.rocks.recordformat.IndexEncoder;
 import io.tidemark.store.engine.rocks.recordformat.Phrases;
+import io.tidemark.store.engine.rocks.recordformat.RecordFrames;
 import io.tidemark.store.engine.rocks.recordformat.RecordRow;
 import io.tidemark.store.engine.rocks.recordformat.RowTable;
 import java.io.IOException;
@@ -62,7 +62,7 @@ final class GrowingFile implements RecordFile, AutoCloseable {
     var resumed = new GrowingFile(folder.resolve(part.name()), part.number(), part.after());
     if (part.prefix().bytes() > 0) {
       try (PlainFile file = PlainFile.toRead(resumed.path)) {
-        for (var frames = new Frames(file, part.after(), 0, part.prefix().bytes());
+        for (var frames = new RecordFrames(file, part.after(), 0, part.prefix().bytes());
             frames.next(); ) {
           resumed.addCopy(frames);
           if (resumed.isWriteDue()) {
@@ -122,14 +122,14 @@ final class GrowingFile implements RecordFile, AutoCloseable {
   }
 
   void add(RecordRow row) {
-    int start = Frames.begin(unwritten);
+    int start = RecordFrames.begin(unwritten);
     row.encode(after, phrases, unwritten);
-    Frames.end(unwritten, start, after, (long) written + start);
+    RecordFrames.end(unwritten, start, after, (long) written + start);
     row.addTo(phrases, table, rowBytes());
   }
 
   /** Adds the frame that another copy of this file has where this one ends. */
-  void addCopy(Frames frames) {
+  void addCopy(RecordFrames frames) {
     copied.decode(frames.body(), after, phrases.text());
     frames.copyTo(unwritten);
     copied.addTo(phrases, table, rowBytes());
@@ -228,7 +228,7 @@ final class GrowingFile implements RecordFile, AutoCloseable {
     var read = new Sums();
     var frame = new ByteWriter(1024);
     try (PlainFile file = PlainFile.toRead(path)) {
-      for (var frames = new Frames(file, after, 0, bytes); frames.next(); frame.truncate(0)) {
+      for (var frames = new RecordFrames(file, after, 0, bytes); frames.next(); frame.truncate(0)) {
         frames.copyTo(frame);
         read.add(frame);
       }

@@ -5,8 +5,8 @@ import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.owner.OwnerFilters;
 import io.tidemark.store.engine.rocks.owner.OwnerRange;
-import io.tidemark.store.engine.rocks.recordformat.Frames;
 import io.tidemark.store.engine.rocks.recordformat.Place;
+import io.tidemark.store.engine.rocks.recordformat.RecordFrames;
 import io.tidemark.store.engine.rocks.recordformat.RecordRow;
 import io.tidemark.store.engine.rocks.recordformat.WantedRows;
 import java.util.List;
@@ -107,7 +107,9 @@ final class KeyOrder implements AutoCloseable {
         null,
         (index, bytes) -> {
           row.decode(
-              Frames.read(bytes, after, place.offset(), place.length()), after, index.phrases());
+              RecordFrames.read(bytes, after, place.offset(), place.length()),
+              after,
+              index.phrases());
           return row.storedValue();
         });
   }

@@ -7,7 +7,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.recordformat.FileBytes;
-import io.tidemark.store.engine.rocks.recordformat.Frames;
+import io.tidemark.store.engine.rocks.recordformat.RecordFrames;
 import io.tidemark.store.engine.rocks.recordformat.RecordRow;
 import io.tidemark.store.engine.rocks.recordformat.StoredIndex;
 import java.io.IOException;
@@ -119,7 +119,7 @@ public final class RecordRebuild implements AutoCloseable {
 
   private void copySome(FileBytes copy, int mostBytes) {
     int start = file.rowBytes();
-    var frames = new Frames(copy, id.after(), start, id.rowBytes());
+    var frames = new RecordFrames(copy, id.after(), start, id.rowBytes());
     try {
       while (file.rowBytes() - start < mostBytes && frames.next()) {
         file.addCopy(frames);

@@ -48,7 +48,7 @@ public final class IndexEncoder {
   private int putGroup(byte[] owner, GrowingIndex.RowList rows, int first) {
     int shared = leafRowBytes == 0 ? 0 : Arrays.mismatch(lastOwner, owner);
     if (leafRowBytes == 0) {
-      leafStart = Frames.begin(out);
+      leafStart = RecordFrames.begin(out);
       firstKey = Place.key(owner, 0, owner.length, rows.stamp(first));
     }
     out.putNumber(shared).putSized(owner, shared, owner.length - shared);
@@ -112,7 +112,7 @@ public final class IndexEncoder {
         samples++;
       }
     }
-    int start = Frames.begin(out);
+    int start = RecordFrames.begin(out);
     out.putSized(phrases.text(), 0, phrases.size());
     out.putNumber(samples).put(entries.array(), 0, entries.size());
     out.put(leaves.array(), 0, leaves.size());
@@ -121,6 +121,6 @@ public final class IndexEncoder {
   }
 
   private void endFrame(int start) {
-    Frames.end(out, start, StoredIndex.saltOf(id), (long) id.rowBytes() + start);
+    RecordFrames.end(out, start, StoredIndex.saltOf(id), (long) id.rowBytes() + start);
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 
 /**
  * The index that follows the rows of a finished file. Its summary is kept in memory, and a look-up
- * reads one leaf. Leaves and the summary are {@link Frames}.
+ * reads one leaf. Leaves and the summary are {@link RecordFrames}.
  *
  * <pre>
  * file    = row*, leaf*, summary, the summary's length (4), CRC-32C of all before it (4)
@@ -68,7 +68,7 @@ public final class StoredIndex implements FileIndex {
       throw new FormatException("it is cut short");
     }
     int length = Ints.fromByteArray(trailer);
-    return new StoredIndex(id, Frames.read(file, saltOf(id), end - length, length));
+    return new StoredIndex(id, RecordFrames.read(file, saltOf(id), end - length, length));
   }
 
   /** What the index's checksums depend on, so that they hold only after the very same rows. */
@@ -93,7 +93,7 @@ public final class StoredIndex implements FileIndex {
     List<Leaf> touched = leaves.subList(from, Math.max(from, firstLeafFrom(range.to())));
     List<Place> found = new ArrayList<>();
     for (Leaf leaf : range.reverse() ? touched.reversed() : touched) {
-      ByteReader body = Frames.read(file, saltOf(id), leaf.offset, leaf.length);
+      ByteReader body = RecordFrames.read(file, saltOf(id), leaf.offset, leaf.length);
       int room = most - found.size();
       if (range.reverse()) {
         found.addAll(

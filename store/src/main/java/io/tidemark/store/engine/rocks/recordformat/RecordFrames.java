@@ -17,7 +17,7 @@ import java.util.zip.CRC32C;
  *
  * <p>A frame that fails, or is cut short, is a {@link FormatException}.
  */
-public final class Frames {
+public final class RecordFrames {
   static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final VarHandle INT =
@@ -39,7 +39,7 @@ public final class Frames {
   private int length;
 
   /** Starts before the frame at one offset, and ends at another. */
-  public Frames(FileBytes file, long fileAfter, int offset, int end) {
+  public RecordFrames(FileBytes file, long fileAfter, int offset, int end) {
     this.file = file;
     this.fileAfter = fileAfter;
     this.offset = offset;
