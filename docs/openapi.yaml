@@ -443,6 +443,101 @@ paths:
       summary: Releases a pin.
       responses: *pinned
 
+  /v1/receipts/{txid}:
+    get:
+      operationId: receipt
+      summary: Proofs of the record rows of a Committed transaction that the caller may read.
+      parameters:
+        - {name: txid, in: path, required: true, schema: {$ref: "#/components/schemas/TxId"}}
+        - {name: from, in: query, description: The `next` of the page before., schema: {type: integer}, example: 0}
+        - name: notaries
+          in: query
+          description: Identities, with commas between them, whose notaries must have signed too.
+          schema: {type: string}
+        - {name: notary_quorum, in: query, description: "How many of those are enough. 0 is all.", schema: {type: integer}, example: 0}
+        - name: under
+          in: query
+          description: How the key starts, to find a row of release 0.1.0 among more than five million.
+          schema: {type: string}
+          example: north/south/
+      responses:
+        "200":
+          description: The receipt. It is 404 if the transaction has no such row.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [txid, proofs]
+                properties:
+                  txid: {$ref: "#/components/schemas/TxId"}
+                  proofs: {type: array, items: {type: string}, description: A C2SP tlog-proof for each of up to 256 rows.}
+                  next: {type: integer, description: Present if more rows follow.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/receipt-policy:
+    get:
+      operationId: receiptPolicy
+      summary: The keys and the quorum that verify receipts.
+      parameters:
+        - {name: after_signers, in: query, description: The number of the signers that the caller has pinned., schema: {type: integer}, example: 1}
+      responses:
+        "200":
+          description: The policy.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [policy, present, hand_overs]
+                properties:
+                  policy: {type: string, description: A C2SP tlog-policy.}
+                  present: &namedSigners
+                    type: object
+                    required: [signers, note]
+                    properties:
+                      signers: {type: string, description: "The voters' keys, as JSON."}
+                      note: {type: string, description: A head that names that JSON by its hash.}
+                  hand_overs:
+                    type: array
+                    description: The changes since `after_signers`, each signed by a majority of the signers before it.
+                    items: *namedSigners
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/tree:
+    get:
+      operationId: tree
+      summary: The head that a notary signs next.
+      parameters:
+        - {name: from_size, in: query, description: The size of the tree that it signed last., schema: {type: integer}, example: 1}
+      responses:
+        "200":
+          description: The head, and the proof that it continues the earlier tree.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [head, consistency]
+                properties:
+                  head: *namedSigners
+                  consistency: {type: array, items: {type: string}, description: "RFC 9162's consistency proof, as hashes in Base64."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/notarise:
+    post:
+      operationId: notarise
+      summary: Hands in a notary's cosignature, for the receipts that ask for it.
+      requestBody:
+        description: A recent head with the line `tidemark/notary/NAME`, where NAME is the caller's.
+        content:
+          text/plain:
+            example: "tidemark/..."
+      responses:
+        "200":
+          description: The nodes have it for as long as the head is recent.
+          content:
+            application/json:
+              schema: {type: object}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/head:
     get:
       operationId: head

@@ -110,6 +110,13 @@ groups:
           summary: "The archive is ahead of {{ $labels.instance }}, or its outage fills that disk within hours."
           runbook: docs/runbooks.md#archive
 
+      - alert: TidemarkRecordsDiffer
+        expr: increase(tidemark_tree_disagreements_total[10m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The record of {{ $labels.instance }} hashes otherwise than the leader's."
+          runbook: docs/runbooks.md#records-differ
+
       - alert: TidemarkLedgerTimeOff
         expr: abs(tidemark_ledger_time_ahead_seconds) > 10
         for: 1m

@@ -85,6 +85,7 @@ class Op:
     - pin: at, and pin_id to renew it
     - digest: at
     - node: nothing
+    - head: nothing; receipt: of, an ID. Their replies are as `recorder.proofs` reduces them
     - restore: to, the ID; it lasts from the old cluster's end until the new one answers
     - fate: txid, an ID of the old cluster, whose status the new one is asked
     - fault: name, and `no_majority`, `lost_disk`, `lost_majority` or `would_not_start`: the nodes

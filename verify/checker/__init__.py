@@ -10,6 +10,7 @@ from verify.checker import (
     past,
     queries,
     reads,
+    receipts,
     requests,
     restore,
     status,
@@ -36,6 +37,7 @@ def judge(nodes: list[str], ops: list[Op]) -> Verdict:
     queries.check(facts, model, verdict)
     day.check(facts, verdict)
     past.check(facts, verdict)
+    receipts.check(nodes, facts, verdict)
     faults.check(nodes, facts, verdict)
     restore.check(ops, verdict)
     return verdict

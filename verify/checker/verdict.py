@@ -67,6 +67,8 @@ class Promise(Enum):
     HOLDS_LAPSE = "a hold that was left to lapse"
     MEMBERS_APART = "a query about another bank, or a member's view of the traffic"
     HISTORY = "a key's history compared with the replay"
+    SIGNED_IS_COMMITTED = "a signed head, alone or in a receipt"
+    RECEIPTS = "a receipt"
     CLEAR_ERRORS = "an error reply"
 
     @property

@@ -19,7 +19,7 @@ from verify.record import (
     encode,
     request_id,
 )
-from verify.recorder import backup
+from verify.recorder import backup, proofs
 from verify.recorder.bridge import Bridge
 from verify.recorder.cluster import Cluster
 from verify.recorder.knowledge import Knowledge
@@ -141,6 +141,12 @@ class Connection:
     def fate(self, txid: TxId) -> Op:
         return self._exchange("fate", {"txid": str(txid)}, "GET", f"tx/{txid}", {})
 
+    def head(self) -> Op:
+        return self._exchange("head", {}, "GET", "head", {})
+
+    def receipt(self, txid: TxId) -> Op:
+        return self._exchange("receipt", {"of": str(txid)}, "GET", f"receipts/{txid}", {})
+
     def status(self) -> Op:
         return self._exchange("node", {}, "GET", "status", {})
 
@@ -194,6 +200,10 @@ class Connection:
             op.reply = {name: op.reply.get(name) for name in STATUS_FIELDS}
         if kind == "traffic" and op.ok:
             op.reply = {"identities": [each["name"] for each in op.reply["traffic"]["identities"]]}
+        if kind == "head" and op.ok:
+            op.reply = proofs.head_claims(op.reply["note"])
+        if kind == "receipt" and op.ok:
+            op.reply = proofs.receipt_claims(op.reply)
         self.context.record.add(op)
         self.context.knowledge.learn(op)
         return op

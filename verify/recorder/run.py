@@ -22,6 +22,7 @@ from verify.recorder.faults import Faults
 from verify.recorder.java_clients import JAVA_KINDS, JavaUser
 from verify.recorder.knowledge import Knowledge
 from verify.recorder.queries import QUERY_KINDS, Inquirer, lapsing_accounts, lapsing_holds
+from verify.recorder.receipts import RECEIPT_KINDS, Collector
 from verify.recorder.restore import carry_over
 from verify.recorder.settle import Settlement
 from verify.recorder.unary import UNARY_KINDS, UnaryClient
@@ -116,7 +117,7 @@ def _drive(context: Context, workload: Workload, plan: Plan) -> None:
             step(client)
 
     plain = [*KINDS, BACKUP_KIND] if plan.backups else KINDS
-    users = [(Client, plain), (Inquirer, QUERY_KINDS)]
+    users = [(Client, plain), (Inquirer, QUERY_KINDS), (Collector, RECEIPT_KINDS)]
     users += [(JavaUser, JAVA_KINDS), (UnaryClient, UNARY_KINDS)] if plan.java else []
     clients = [
         (user(context, workload, node), *kind)

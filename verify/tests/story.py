@@ -295,6 +295,9 @@ class Story(dict[str, Op]):
         decline = {"txid": "1.4", "changes": [], "outcome": outcome, **origin}
         feed = {"transactions": [decline], "through": "1.4"}
         self.add("whole feed", "feed", "b", {"after": "1.3", "whole": True}, feed)
+        signed = {"origin": "o", "size": 1, "root": "r", "at": "2.12", "voters": 2}
+        proved = {"rows": [{"of": "2.10", "index": 0, "reaches": "r"}]}
+        self.add("receipt", "receipt", "b", {"of": "2.10"}, signed | proved)
         backup = get("linearizable") | {"backup": True}
         self.add("backup", "read", "b", backup, value("java", "2.18", "2.27"))
         empty = self.add("empty disks", "fault", "", {"lost_majority": NODES}, {})

@@ -27,6 +27,7 @@
         <include>ops/alerts.yml</include>
         <include>ops/dashboard.json</include>
         <include>examples/gateway/gateway.py</include>
+        <include>examples/gateway/verify_receipt.py</include>
         <include>wire/src/main/proto/**</include>
         <include>examples/tickets/pom.xml</include>
         <include>examples/tickets/src/**</include>

@@ -18,6 +18,8 @@ import io.tidemark.cli.operate.ReplaceCommand;
 import io.tidemark.cli.operate.RestoreCommand;
 import io.tidemark.cli.operate.StartCommand;
 import io.tidemark.cli.operate.Unfinished;
+import io.tidemark.cli.receipt.NotaryCommand;
+import io.tidemark.cli.receipt.ReceiptCommand;
 import io.tidemark.cli.user.AdvanceTimeCommand;
 import io.tidemark.cli.user.AppCommand;
 import io.tidemark.cli.user.AuditLogCommand;
@@ -85,6 +87,8 @@ public final class Main {
           HistoryCommand.class,
           FeedCommand.class,
           EventsCommand.class,
+          ReceiptCommand.class,
+          NotaryCommand.class,
           LedgerCommand.class,
           AppCommand.class,
           TopCommand.class,

@@ -307,6 +307,11 @@ public final class TidemarkClient implements AutoCloseable {
         timeout);
   }
 
+  /** Proofs of Committed transactions, which can be verified with no cluster. */
+  public Receipts receipts() {
+    return new Receipts(dispatcher);
+  }
+
   public Admin admin() {
     return new Admin(dispatcher);
   }

@@ -145,6 +145,9 @@ public final class Catalog implements Catalogs {
     if (givenUp != null) {
       return givenUp;
     }
+    if (name.equals(Table.RESTATED.name())) {
+      return new StoredTable(unreadable(Table.RESTATED));
+    }
     Table plain = Table.of(name, Table.Layout.LARGE);
     return new StoredTable(isSystem(name) ? unreadable(plain) : plain);
   }

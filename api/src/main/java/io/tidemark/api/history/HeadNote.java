@@ -29,16 +29,16 @@ public record HeadNote(Head head, Bytes text, List<Signature> signatures) {
   /** With a node's name, the name of the line that ties its key to the cluster's authority. */
   public static final String ENDORSEMENT_PREFIX = "tidemark/key/";
 
-  private static final int MAX_SIGNATURES = 64;
+  /** With an epoch, the first line of a head, which C2SP calls its origin. */
+  public static final String ORIGIN_PREFIX = "tidemark/";
 
-  /** The size and root of an empty RFC 9162 tree. Heads do not cover a tree of rows yet. */
-  private static final String EMPTY_TREE = "0\n47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU=";
+  private static final int MAX_SIGNATURES = 64;
 
   private static final Pattern FIRST_LINES =
       Pattern.compile(
           """
           tidemark/(\\S+)
-          (?:0|[1-9][0-9]{0,18})
+          (?:0|[1-9][0-9]{0,17})
           [A-Za-z0-9+/]{43}=
           committed (\\S+) ([0-9a-f]{16})
           term-start ([0-9]{1,18}) ([0-9a-f]{16})
@@ -59,16 +59,33 @@ public record HeadNote(Head head, Bytes text, List<Signature> signatures) {
     }
   }
 
-  /** The lines that a node signs for this head. */
+  /** The lines that a node signs for a head that says nothing about the record's tree. */
   public static Bytes textOf(Head head) {
+    return textOf(head, TreeHead.EMPTY);
+  }
+
+  /** The lines that a node signs. The tree has no row that is later than the head. */
+  public static Bytes textOf(Head head, TreeHead tree) {
     return Bytes.utf8(
         String.join(
             "\n",
-            "tidemark/" + head.epoch(),
-            EMPTY_TREE,
+            ORIGIN_PREFIX + head.epoch(),
+            Long.toString(tree.size()),
+            Base64.getEncoder().encodeToString(tree.root().array()),
             "committed " + head.id() + " " + HexFormat.of().toHexDigits(head.logHash()),
             "term-start " + head.termStart() + " " + HexFormat.of().toHexDigits(head.termHash()),
             ""));
+  }
+
+  /** The size and root in the second and third line. */
+  public TreeHead tree() {
+    String[] lines = text.asUtf8().split("\n", 4);
+    return new TreeHead(Long.parseLong(lines[1]), Bytes.wrap(Base64.getDecoder().decode(lines[2])));
+  }
+
+  /** Whether the text has this further line, which is given without its newline. */
+  public boolean hasLine(String line) {
+    return text.asUtf8().contains("\n" + line + "\n");
   }
 
   /** Reads a note without verifying it, or refuses it with {@code BAD_REQUEST}. */

@@ -13,6 +13,9 @@ public record Table(String name, Layout layout, ReadRule readRule, List<Index> i
   /** The server's list of sealed periods, oldest first. Each seal adds a row, which stays. */
   public static final Table PERIODS = of("sys.periods", Layout.LARGE);
 
+  /** The server's record of the rows from before release 0.3.0 that it has given receipts for. */
+  public static final Table RESTATED = of("sys.restated", Layout.RECORD);
+
   private static final String SETTINGS_PREFIX = "sys.set.";
 
   /** How the table is used, which decides how it is stored and cached. */

@@ -111,6 +111,15 @@ public abstract class ClientCommand implements Callable<Integer> {
     return client;
   }
 
+  /** The name in the certificate with which the verb connects. */
+  protected final String identityName() throws IOException {
+    Path certificate =
+        connection.direct != null
+            ? connection.direct.cert
+            : Path.of(connection.keyFiles(connection.folder.cluster()).cert());
+    return Identity.read(certificate).principal().name();
+  }
+
   /** The names of the clients that have a certificate in the cluster's folder, if there is one. */
   protected final List<String> issuedIdentities() throws IOException {
     return connection.issuedIdentities();

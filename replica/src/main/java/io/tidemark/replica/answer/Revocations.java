@@ -37,6 +37,9 @@ public final class Revocations {
       "a recovery may have lost revocations, so only administrators are served until one runs"
           + " 'tidemark cert confirm-revocations'";
 
+  /** About 2 MiB of a greeting. */
+  private static final int MOST_REVOKED_SERIALS = 50_000;
+
   private final Store store;
   private final Catalog catalog;
   private volatile Set<String> revoked = Set.of();
@@ -64,6 +67,15 @@ public final class Revocations {
   /** The keys of all rows that this node knows of. Only a serial number has no slash. */
   public Set<String> keys() {
     return revoked;
+  }
+
+  /** The serial numbers that sessions are told. Nodes with the same keys give the same list. */
+  public List<String> serials() {
+    return revoked.stream()
+        .filter(key -> !key.contains("/"))
+        .sorted()
+        .limit(MOST_REVOKED_SERIALS)
+        .toList();
   }
 
   /** Adds the keys that an earlier start kept, and says how to keep them all for the next. */

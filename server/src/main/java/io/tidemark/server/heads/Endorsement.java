@@ -1,10 +1,8 @@
 package io.tidemark.server.heads;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.history.HeadNote;
+import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.server.identity.Credential;
 import java.io.ByteArrayInputStream;
 import java.nio.BufferUnderflowException;
@@ -64,15 +62,7 @@ record Endorsement(String node, Bytes publicKey, Bytes signature, X509Certificat
 
   /** The ID that C2SP's signed notes give an Ed25519 key. */
   Bytes keyId() {
-    byte[] hash =
-        Hashing.sha256()
-            .newHasher()
-            .putString(HeadNote.SIGNER_PREFIX + node + "\n", UTF_8)
-            .putByte((byte) 1)
-            .putBytes(publicKey.array())
-            .hash()
-            .asBytes();
-    return Bytes.wrap(hash).slice(0, KEY_ID_BYTES);
+    return new NoteKey(HeadNote.SIGNER_PREFIX + node, false, publicKey).id();
   }
 
   /** Whether the certificate's key made it. That says nothing about who issued the certificate. */

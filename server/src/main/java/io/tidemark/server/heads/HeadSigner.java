@@ -2,35 +2,37 @@ package io.tidemark.server.heads;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Check;
+import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.HeadNote.Signature;
 import io.tidemark.api.history.SignedHead;
+import io.tidemark.api.history.TreeHead;
+import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.server.identity.Credential;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
-import org.bouncycastle.crypto.params.Ed25519PrivateKeyParameters;
-import org.bouncycastle.math.ec.rfc8032.Ed25519;
 import org.jspecify.annotations.Nullable;
 
 /** Signs heads for one node, with a key of its own making. Any thread may call it. */
 public final class HeadSigner {
-  private record Endorsed(X509Certificate by, Bytes keyId, Signature line) {}
+  private record Endorsed(X509Certificate by, Signature line) {}
 
   private final String node;
   private final Supplier<Credential> tls;
-  private final Ed25519PrivateKeyParameters key;
+  private final NoteSigner key;
   private @Nullable Endorsed endorsed;
 
   /** {@code tls} gives the node's present credential, which endorses the key anew if it changes. */
   public HeadSigner(String node, Supplier<Credential> tls) {
-    this(node, tls, new Ed25519PrivateKeyParameters(new SecureRandom()));
+    this(node, tls, NoteSigner.fresh());
   }
 
-  HeadSigner(String node, Supplier<Credential> tls, Ed25519PrivateKeyParameters key) {
+  /** With a key that outlasts the process, which receipts need. */
+  public HeadSigner(String node, Supplier<Credential> tls, NoteSigner key) {
     this.node = node;
     this.tls = tls;
     this.key = key;
@@ -47,13 +49,29 @@ public final class HeadSigner {
     return sign(head, HeadNote.textOf(head).concat(Bytes.utf8(statement + "\n")));
   }
 
+  /** Signs a head together with the record's tree, which has no later row. */
+  public SignedHead sign(Head head, TreeHead tree) {
+    return sign(head, HeadNote.textOf(head, tree));
+  }
+
+  /**
+   * This node's lines for a head that all voters sign: as C2SP's log, as a voter, and its key's.
+   */
+  public List<Signature> countersign(Epoch epoch, Bytes text, Instant now) {
+    return List.of(
+        key.sign(NoteKey.log(epoch, publicKey()), text),
+        key.cosign(NoteKey.voter(node, publicKey()), text, now),
+        endorsed().line());
+  }
+
+  public Bytes publicKey() {
+    return key.publicKey();
+  }
+
   private SignedHead sign(Head head, Bytes text) {
-    Endorsed now = endorsed();
-    byte[] signature = new byte[Ed25519.SIGNATURE_SIZE];
-    key.sign(Ed25519.Algorithm.Ed25519, null, text.array(), 0, text.length(), signature, 0);
-    var line =
-        new Signature(HeadNote.SIGNER_PREFIX + node, now.keyId().concat(Bytes.wrap(signature)));
-    return new SignedHead(head, node, new HeadNote(head, text, List.of(line, now.line())).encode());
+    Signature line = key.sign(new NoteKey(HeadNote.SIGNER_PREFIX + node, false, publicKey()), text);
+    var note = new HeadNote(head, text, List.of(line, endorsed().line()));
+    return new SignedHead(head, node, note.encode());
   }
 
   /**
@@ -67,10 +85,9 @@ public final class HeadSigner {
     Credential credential = tls.get();
     if (endorsed == null || !endorsed.by().equals(credential.certificate())) {
       try {
-        Bytes publicKey = Bytes.wrap(key.generatePublicKey().getEncoded());
-        Endorsement made = Endorsement.by(credential, node, publicKey);
+        Endorsement made = Endorsement.by(credential, node, publicKey());
         var line = new Signature(HeadNote.ENDORSEMENT_PREFIX + node, made.encode());
-        endorsed = new Endorsed(credential.certificate(), made.keyId(), line);
+        endorsed = new Endorsed(credential.certificate(), line);
       } catch (GeneralSecurityException e) {
         throw new IllegalStateException("the TLS key of " + node + " cannot sign", e);
       }

@@ -2,8 +2,10 @@ package io.tidemark.server.heads;
 
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.SignedHead;
+import io.tidemark.api.history.TreeHead;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +15,13 @@ public final class HeadSigning {
 
   private final HeadSigner signer;
   private final Supplier<@Nullable Head> signable;
+  private final Function<Head, TreeHead> treeWithin;
   private volatile Optional<SignedHead> newest = Optional.empty();
 
   /** {@code signable} gives the newest head that is Committed and on this node's own disk. */
-  public HeadSigning(HeadSigner signer, Supplier<@Nullable Head> signable) {
+  public HeadSigning(
+      HeadSigner signer, Supplier<@Nullable Head> signable, Function<Head, TreeHead> treeWithin) {
+    this.treeWithin = treeWithin;
     this.signer = signer;
     this.signable = signable;
   }
@@ -33,7 +38,7 @@ public final class HeadSigning {
         && newest
             .filter(last -> last.head().equals(head) && signer.hasPresentCertificate(last))
             .isEmpty()) {
-      newest = Optional.of(signer.sign(head));
+      newest = Optional.of(signer.sign(head, treeWithin.apply(head)));
     }
   }
 

@@ -44,7 +44,8 @@ public final class Pem {
     write(file, new JcaMiscPEMGenerator(certificate), "rw-r--r--");
   }
 
-  static PrivateKey readKey(Path file) throws IOException {
+  /** Refuses a key that every user can read. */
+  public static PrivateKey readKey(Path file) throws IOException {
     if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
       throw new IOException(file + " can be read by every user; run chmod 600 on it");
     }
@@ -61,7 +62,8 @@ public final class Pem {
     }
   }
 
-  static void writeKey(Path file, PrivateKey key) throws IOException {
+  /** Writes a key that only its owner may read. */
+  public static void writeKey(Path file, PrivateKey key) throws IOException {
     write(file, new JcaPKCS8Generator(key, null), "rw-------");
   }
 

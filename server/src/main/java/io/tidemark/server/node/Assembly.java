@@ -16,6 +16,8 @@ import io.tidemark.replica.Replica;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.lead.JitWarmUp;
 import io.tidemark.replica.propose.Proposer;
+import io.tidemark.replica.receipt.ReceiptIssuer;
+import io.tidemark.replica.receipt.ReceiptKeeper;
 import io.tidemark.replica.service.LocalReplicaService;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.start.StartDecision;
@@ -37,6 +39,7 @@ import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.HeadSigning;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.heads.LeadersHash;
+import io.tidemark.server.heads.SigningKeyFile;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import io.tidemark.server.metrics.ProcedureMeters;
@@ -50,6 +53,7 @@ import io.tidemark.store.Store;
 import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.engine.rocks.UnusableState;
 import io.tidemark.store.history.History;
+import io.tidemark.store.tree.TreeLimits;
 import io.tidemark.store.txn.RunClock;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Preparer;
@@ -164,7 +168,9 @@ final class Assembly implements AutoCloseable {
               .withClusterUpgraded(() -> isClusterUpgraded)
               .withRecordIndexes(indexing.indexes()::viewOf);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
-      var signer = new HeadSigner(config.name(), tls::credential);
+      var signer =
+          new HeadSigner(
+              config.name(), tls::credential, SigningKeyFile.ofNode(storage.folder().path()));
       archive =
           own(
               ArchiveService.of(
@@ -186,12 +192,33 @@ final class Assembly implements AutoCloseable {
       var installation = new Installation(storage, store, core, disks.betweenDrains());
       repair = new Repair(config, storage, transfers, installation);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
-      var signing = new HeadSigning(signer, () -> replica.replicaStatus().head());
+      var signingHost =
+          new NodeSigning(() -> this.config, () -> members, signer, revocations, peers);
+      var receipts =
+          new ReceiptKeeper(
+              signingHost,
+              replica,
+              store,
+              storage.engine(),
+              storage.log().reader(),
+              TreeLimits.DEFAULT,
+              BootClock::nowNanos);
+      own(signingHost.start(receipts, meters, onFailure));
+      var signing =
+          new HeadSigning(signer, () -> replica.replicaStatus().head(), receipts::treeWithin);
       own(new DutyLoop("signer", signing::step, onFailure)).start();
       own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
       own(
           new Sealing(
-              config, clock, store, storage.engine(), replica, catalog, archive, onFailure));
+              config,
+              clock,
+              store,
+              storage.engine(),
+              replica,
+              catalog,
+              archive,
+              receipts,
+              onFailure));
       archive.start(replica, () -> Revocations.rowsAt(replica.replicaStatus().committed(), store));
       var deploying =
           own(
@@ -229,7 +256,8 @@ final class Assembly implements AutoCloseable {
       var heads =
           new Heads(
               new ShownHeads(replica, new HeadVerifier(config.cluster(), tls::trusted, revoked)),
-              new GivenHeads(replica::replicaStatus, leadersHash, signing));
+              new GivenHeads(replica::replicaStatus, leadersHash, signing),
+              new ReceiptIssuer(receipts, sources, storage.engine()));
       var attestor = new Attestor(signer, replica::replicaStatus, tls::trusted);
       Startup.awaitArmeria();
       front =

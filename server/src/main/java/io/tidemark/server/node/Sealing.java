@@ -3,6 +3,7 @@ package io.tidemark.server.node;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.receipt.ReceiptKeeper;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.replica.time.Sealer;
@@ -46,6 +47,7 @@ final class Sealing implements AutoCloseable {
       ReplicaService replica,
       Catalogs catalogs,
       ArchiveService archive,
+      ReceiptKeeper receipts,
       Consumer<Throwable> onFailure) {
     var keeper =
         new PeriodKeeper(config.budget().requestRetention(), config.budget().recordRetention());
@@ -61,6 +63,7 @@ final class Sealing implements AutoCloseable {
                     () -> ticks.keepRecent(clock.ledger()),
                     catalogs,
                     archive,
+                    receipts,
                     () ->
                         isShort(
                             data.getUsableSpace(),
@@ -85,10 +88,13 @@ final class Sealing implements AutoCloseable {
       Runnable tickIfDue,
       Catalogs catalogs,
       ArchiveService archive,
+      ReceiptKeeper receipts,
       BooleanSupplier isDiskShort) {
     try {
       tickIfDue.run();
-      sealer.check(archive::retirableAfter, isDiskShort.getAsBoolean());
+      sealer.check(
+          (after, due) -> Math.min(archive.retirableAfter(after, due), receipts.retirableSeqno()),
+          isDiskShort.getAsBoolean());
       // The archive's writer is one node, and a follower if there is one.
       long start = System.nanoTime();
       if (archive.isWriter() && sealer.summarise(catalogs)) {

@@ -26,7 +26,9 @@ public enum Topic {
   /** Whether a node finds another's token in its own archive. */
   ARCHIVE(Lane.CALLS),
   /** The newest address book that a node knows, as JSON, from every node to every other. */
-  ADDRESSES(Lane.CONTROL);
+  ADDRESSES(Lane.CONTROL),
+  /** Signatures for the heads that a majority signs, from every node to every other. */
+  HEADS(Lane.CONTROL);
 
   private final Lane lane;
 

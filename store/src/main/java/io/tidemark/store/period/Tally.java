@@ -29,7 +29,7 @@ final class Tally {
   void add(String table, Row row, Catalog catalog) {
     Table declared = catalog.table(table);
     rows.merge(table, 1L, Long::sum);
-    if (!failed.contains(table)) {
+    if (!failed.contains(table) && !table.equals(Table.RESTATED.name())) {
       Map<String, Long> sums = sumsOf(table);
       try {
         catalog

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -33,6 +34,7 @@ final class Branches {
 
   private final Map<Point, Point> parents = new HashMap<>();
   private final Set<Point> committed = new HashSet<>(Set.of(Point.of(LogPosition.ORIGIN)));
+  private final Map<Point, LogEntry> entries = new HashMap<>();
   private final List<Point> tips = new ArrayList<>();
 
   /** Takes note of a node's new entries, and returns the end of its log. */
@@ -42,6 +44,7 @@ final class Branches {
     if (!parents.containsKey(last)) {
       for (LogEntry entry : log.entriesAfter(log.memoryBase(), Integer.MAX_VALUE)) {
         add(at(log, entry.lastSeqno()), at(log, entry.firstSeqno() - 1));
+        entries.put(at(log, entry.lastSeqno()), entry);
       }
     }
     return last;
@@ -72,6 +75,18 @@ final class Branches {
   boolean isLost(TxId id) {
     return committed.stream()
         .anyMatch(point -> point.id().equals(id) && !includes(newest(), point));
+  }
+
+  /** The entries that lead to a head, but for a restore's mark. Empty unless it was committed. */
+  Optional<List<LogEntry>> committedThrough(Head head) {
+    if (!committed.contains(Point.of(head))) {
+      return Optional.empty();
+    }
+    var path = new ArrayList<LogEntry>();
+    for (Point point = Point.of(head); point.id().seqno() > 0; point = parentOf(point)) {
+      Optional.ofNullable(entries.get(point)).ifPresent(path::add);
+    }
+    return Optional.of(path.reversed());
   }
 
   boolean hasForked() {

@@ -41,6 +41,14 @@ final class Disasters {
     aftermath = new Aftermath(cluster, branches, contract, keepers);
   }
 
+  Cluster cluster() {
+    return cluster;
+  }
+
+  Branches branches() {
+    return branches;
+  }
+
   void run() {
     world.trace("profile", cluster.profile());
     cluster.checkOnlyWith(contract::afterStep);

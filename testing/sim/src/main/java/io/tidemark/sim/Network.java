@@ -190,13 +190,18 @@ final class Network {
   }
 
   void send(Machine from, Machine to, HeldVersions holdings) {
+    send(from, to, (Node node) -> node.hear(from, holdings));
+  }
+
+  /** Carries a message of a part of the node that the network does not know. */
+  void send(Machine from, Machine to, Consumer<Node> delivery) {
     carry(
         link(from, to),
         0,
         () -> {
           Node node = to.node();
           if (node != null) {
-            node.now(() -> node.hear(from, holdings));
+            node.now(() -> delivery.accept(node));
           }
         });
   }

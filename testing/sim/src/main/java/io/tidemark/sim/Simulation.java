@@ -18,7 +18,9 @@ final class Simulation {
     /** See {@link Readers}. */
     READERS("--readers "),
     /** See {@link StartFaults}. */
-    STARTS("--starts ");
+    STARTS("--starts "),
+    /** See {@link Signings}. */
+    RECEIPTS("--receipts ");
 
     private final String option;
 
@@ -58,6 +60,7 @@ final class Simulation {
         case DISASTERS -> new Disasters(world).run();
         case ARCHIVE -> new ArchiveFaults(world).run();
         case READERS -> new Readers(new Cluster(world, Profile.random(world))).run();
+        case RECEIPTS -> Signings.run(world);
         case STARTS -> new StartFaults(world).run();
       }
     } catch (Violation broken) {

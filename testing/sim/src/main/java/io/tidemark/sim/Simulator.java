@@ -47,6 +47,11 @@ public final class Simulator implements Callable<Integer> {
       description = "Start single machines on wrong folders, files and orders.")
   private boolean starts;
 
+  @Option(
+      names = "--receipts",
+      description = "Countersign the record's tree, and ask for receipts.")
+  private boolean receipts;
+
   @Option(names = "--trace", description = "Print every fault, message and answer of one seed.")
   private boolean trace;
 
@@ -101,6 +106,9 @@ public final class Simulator implements Callable<Integer> {
     }
     if (readers) {
       return Simulation.Kind.READERS;
+    }
+    if (receipts) {
+      return Simulation.Kind.RECEIPTS;
     }
     return starts ? Simulation.Kind.STARTS : Simulation.Kind.USUAL;
   }

@@ -57,6 +57,8 @@ final class Violation extends RuntimeException {
     SILENT_LOSS,
     /** 13: an archive has one place and one writing history, and a take-over stops any other. */
     ONE_ARCHIVE,
+    /** 15: a node signs only the tree of Committed rows, and proves each of those in it. */
+    SIGNED_IS_COMMITTED,
     /** The node's own checks, and anything else that it throws. */
     NODE_STOPPED
   }

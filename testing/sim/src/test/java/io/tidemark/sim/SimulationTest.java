@@ -79,6 +79,23 @@ class SimulationTest {
   }
 
   @Test
+  void aFixedSetOfClustersSignsOnlyCommittedRowsAndProvesEachOfThem() {
+    assertThat(tallyOfPassing(150, Simulation.Kind.RECEIPTS).counts())
+        .containsKeys(
+            "tree signed",
+            "receipt proved",
+            "receipt proved from a stored stretch",
+            "signers changed",
+            "restore signed",
+            "recovery signed",
+            "rolled back",
+            "member REPLACE",
+            "checkpoint installed",
+            "recover after a loss",
+            "ended by a restore");
+  }
+
+  @Test
   void aFixedSetOfReadersGetsWhatItMaySeeInEveryWay() {
     assertThat(tallyOfPassing(150, Simulation.Kind.READERS).counts())
         .containsKeys(

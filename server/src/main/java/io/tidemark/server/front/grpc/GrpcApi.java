@@ -41,11 +41,17 @@ import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.IndexRequest;
 import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.NotariseReply;
+import io.tidemark.wire.v1.NotariseRequest;
 import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.PinReply;
 import io.tidemark.wire.v1.PinRequest;
+import io.tidemark.wire.v1.PolicyReply;
+import io.tidemark.wire.v1.PolicyRequest;
 import io.tidemark.wire.v1.QueryReply;
 import io.tidemark.wire.v1.QueryRequest;
+import io.tidemark.wire.v1.ReceiptReply;
+import io.tidemark.wire.v1.ReceiptRequest;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.ReportActRequest;
@@ -58,6 +64,8 @@ import io.tidemark.wire.v1.TablesReply;
 import io.tidemark.wire.v1.TablesRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.TransferLeaderRequest;
+import io.tidemark.wire.v1.TreeReply;
+import io.tidemark.wire.v1.TreeRequest;
 import io.tidemark.wire.v1.TxReply;
 import io.tidemark.wire.v1.TxRequest;
 import io.tidemark.wire.v1.WriteReply;
@@ -154,6 +162,26 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   @Override
   public void getHead(HeadRequest request, StreamObserver<HeadReply> reply) {
     unary(Request.newBuilder().setHead(request), Reply::getHead, reply);
+  }
+
+  @Override
+  public void getReceipt(ReceiptRequest request, StreamObserver<ReceiptReply> reply) {
+    unary(Request.newBuilder().setReceipt(request), Reply::getReceipt, reply);
+  }
+
+  @Override
+  public void getReceiptPolicy(PolicyRequest request, StreamObserver<PolicyReply> reply) {
+    unary(Request.newBuilder().setReceiptPolicy(request), Reply::getReceiptPolicy, reply);
+  }
+
+  @Override
+  public void getTree(TreeRequest request, StreamObserver<TreeReply> reply) {
+    unary(Request.newBuilder().setTree(request), Reply::getTree, reply);
+  }
+
+  @Override
+  public void notarise(NotariseRequest request, StreamObserver<NotariseReply> reply) {
+    unary(Request.newBuilder().setNotarise(request), Reply::getNotarise, reply);
   }
 
   @Override

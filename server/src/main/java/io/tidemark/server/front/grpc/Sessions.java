@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The open sessions, and what they are all told about the cluster. */
 public final class Sessions {
-  /** About 2 MiB of a greeting. */
-  private static final int MOST_REVOKED_SERIALS = 50_000;
 
   private final Supplier<NodeConfig> config;
   private final ReplicaService replica;
@@ -141,7 +139,7 @@ public final class Sessions {
         .setNode(config.get().name())
         .setRegion(config.get().self().region())
         .addAllReplicas(members())
-        .addAllRevokedSerials(revokedSerials())
+        .addAllRevokedSerials(revocations.serials())
         .setPrincipal(caller.name())
         .setRole(caller.role().name().toLowerCase(Locale.ROOT))
         .build();
@@ -151,13 +149,6 @@ public final class Sessions {
     message
         .setCommitted(Wire.version(replica.replicaStatus().committed()))
         .setLeadership(leadership().toBuilder().setLoad(load()));
-  }
-
-  private List<String> revokedSerials() {
-    return revocations.keys().stream()
-        .filter(key -> !key.contains("/"))
-        .limit(MOST_REVOKED_SERIALS)
-        .toList();
   }
 
   private List<Replica> members() {

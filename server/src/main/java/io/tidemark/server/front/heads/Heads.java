@@ -1,4 +1,6 @@
 package io.tidemark.server.front.heads;
 
-/** The two directions in which heads pass between a node and its clients. */
-public record Heads(ShownHeads shown, GivenHeads given) {}
+import io.tidemark.replica.receipt.ReceiptIssuer;
+
+/** The heads that clients show a node, those that it gives them, and its proofs against heads. */
+public record Heads(ShownHeads shown, GivenHeads given, ReceiptIssuer receipts) {}

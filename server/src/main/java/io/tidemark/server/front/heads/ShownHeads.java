@@ -53,7 +53,7 @@ public final class ShownHeads {
   /** The node's status and the administrators' calls do not wait: they are how a stop is ended. */
   static boolean mustWait(Request request) {
     return switch (request.getOperationCase()) {
-      case WRITE, GET, SCAN, INDEX, TABLES, QUERY, LOOK_UP, HISTORY, PIN, TX, HEAD ->
+      case WRITE, GET, SCAN, INDEX, TABLES, QUERY, LOOK_UP, HISTORY, PIN, TX, HEAD, RECEIPT ->
           !request.getDespiteHeads();
       default -> false;
     };

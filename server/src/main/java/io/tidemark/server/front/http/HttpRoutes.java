@@ -30,9 +30,12 @@ import io.tidemark.wire.v1.IndexRequest;
 import io.tidemark.wire.v1.KeyName;
 import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Mutation;
+import io.tidemark.wire.v1.NotariseRequest;
 import io.tidemark.wire.v1.PinRequest;
+import io.tidemark.wire.v1.PolicyRequest;
 import io.tidemark.wire.v1.QueryRequest;
 import io.tidemark.wire.v1.ReadOptions;
+import io.tidemark.wire.v1.ReceiptRequest;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
@@ -40,6 +43,7 @@ import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TablesRequest;
 import io.tidemark.wire.v1.TransferLeaderRequest;
+import io.tidemark.wire.v1.TreeRequest;
 import io.tidemark.wire.v1.TxRequest;
 import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.Wait;
@@ -112,6 +116,16 @@ final class HttpRoutes {
       case "GET /v1/history" -> request.setHistory(history());
       case "GET /v1/tx" -> request.setTx(tx());
       case "GET /v1/head" -> request.setHead(HeadRequest.getDefaultInstance());
+      case "GET /v1/receipts" -> request.setReceipt(receipt());
+      case "GET /v1/receipt-policy" ->
+          request.setReceiptPolicy(
+              PolicyRequest.newBuilder().setAfterSigners(target.count("after_signers")));
+      case "GET /v1/tree" ->
+          request.setTree(
+              TreeRequest.newBuilder()
+                  .setFromSize(number("from_size", target.text("from_size").orElse("0"))));
+      case "POST /v1/notarise" ->
+          request.setNotarise(NotariseRequest.newBuilder().setNote(body.toStringUtf8()));
       case "GET /v1/feed" -> feed();
       case "POST /v1/pins" -> request.setPin(newPin());
       case "PUT /v1/pins" -> request.setPin(heldPin().setLeaseMs(target.count("lease_ms")));
@@ -279,6 +293,15 @@ final class HttpRoutes {
     return TxRequest.newBuilder()
         .setTxid(Wire.version(TxId.parse(target.segment())))
         .setWaitUntilFinal(target.choice("wait", Map.of("final", true), false));
+  }
+
+  private ReceiptRequest.Builder receipt() {
+    return ReceiptRequest.newBuilder()
+        .setTxid(Wire.version(TxId.parse(target.segment())))
+        .setFrom(target.count("from"))
+        .addAllNotaries(target.text("notaries").map(Splitter.on(',')::split).orElse(List.of()))
+        .setNotaryQuorum(target.count("notary_quorum"))
+        .setUnder(target.key("under").orElse(ByteString.EMPTY));
   }
 
   private FeedRequest.Builder feed() {

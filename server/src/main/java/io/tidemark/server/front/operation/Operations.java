@@ -53,6 +53,7 @@ public final class Operations {
   private final Audits audits;
   private final Backups backups;
   private final TxStatuses txStatuses;
+  private final ReceiptCalls receipts;
   private final Administration administration;
   private final Recoveries recoveries;
   private final OrderIntake orders;
@@ -86,6 +87,7 @@ public final class Operations {
     this.backups =
         new Backups(sources, versions, config.get().cluster(), this::check, attestor, acts);
     this.txStatuses = new TxStatuses(sources.replica());
+    this.receipts = new ReceiptCalls(sources, heads.receipts(), txStatuses);
     this.administration = new Administration(config, sources, forwarder);
     this.recoveries = new Recoveries(sources, forwarder, self);
   }
@@ -228,6 +230,12 @@ public final class Operations {
       case HISTORY -> audits.history(origin, request.getHistory()).thenApply(reply::setHistory);
       case PIN -> audits.pin(caller, request.getPin()).thenApply(reply::setPin);
       case TX -> txStatuses.status(origin, request.getTx()).thenApply(reply::setTx);
+      case RECEIPT -> receipts.receipt(origin, request.getReceipt()).thenApply(reply::setReceipt);
+      case RECEIPT_POLICY ->
+          receipts.policy(caller, request.getReceiptPolicy()).thenApply(reply::setReceiptPolicy);
+      case TREE -> receipts.tree(caller, request.getTree()).thenApply(reply::setTree);
+      case NOTARISE ->
+          receipts.notarise(origin, request.getNotarise()).thenApply(reply::setNotarise);
       case HEAD -> {
         origin.slowDown(caller.account().reports().delayNanos(System.nanoTime()));
         yield Tasks.run(Tasks.now(), caller.account().readers(), heads.given()::signNow)

@@ -74,6 +74,7 @@ public final class ClientTransactions {
       switch (mutation) {
         case Mutation.Put put -> context.put(table, put.key(), put.value());
         case Mutation.Delete delete -> context.delete(table, delete.key());
+        case Mutation.AppendDated row -> context.appendDated(table, row.key(), row.value(), 0);
         case Mutation.Add add -> context.add(table, add.key(), add.delta(), add.bound());
       }
     }

@@ -53,6 +53,7 @@ public final class WriteCodec {
   private static final int PUT = 0;
   private static final int DELETE = 1;
   private static final int ADD = 2;
+  private static final int APPEND_DATED = 3;
 
   /** Added to the role if a serial number follows the name. */
   private static final int CERTIFIED = 64;
@@ -207,6 +208,7 @@ public final class WriteCodec {
     switch (mutation) {
       case Mutation.Put put -> put(out.putByte(PUT), put.value());
       case Mutation.Delete _ -> out.putByte(DELETE);
+      case Mutation.AppendDated row -> put(out.putByte(APPEND_DATED), row.value());
       case Mutation.Add add -> BoundCodec.put(add.bound(), out.putByte(ADD).putNumber(add.delta()));
     }
   }
@@ -217,6 +219,7 @@ public final class WriteCodec {
     return switch (in.getByte()) {
       case PUT -> new Mutation.Put(table, key, bytes(in));
       case DELETE -> new Mutation.Delete(table, key);
+      case APPEND_DATED -> new Mutation.AppendDated(table, key, bytes(in));
       case ADD -> new Mutation.Add(table, key, in.getNumber(), BoundCodec.get(in));
       default -> throw new FormatException("a mutation has an unknown kind");
     };

@@ -166,6 +166,7 @@ public final class Fingerprints {
       switch (mutation) {
         case Mutation.Put put -> putSized(hasher.putChar('p'), put.value());
         case Mutation.Delete _ -> hasher.putChar('d');
+        case Mutation.AppendDated row -> putSized(hasher.putChar('r'), row.value());
         case Mutation.Add add ->
             hasher
                 .putChar('a')

@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ManualIT {
   /** The pages whose commands need nothing but a demo. */
   private static final List<String> PAGES =
-      List.of("docs/api.md", "docs/cli.md", "docs/ledger.md", "README.md");
+      List.of("docs/api.md", "docs/cli.md", "docs/ledger.md", "docs/receipts.md", "README.md");
 
   /** These build, or start a cluster of their own, and have their own tests. */
   private static final Pattern NOT_TYPED =

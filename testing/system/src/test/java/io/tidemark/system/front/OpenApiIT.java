@@ -40,11 +40,11 @@ class OpenApiIT {
       Path.of("../../server/src/main/java/io/tidemark/server/front/http/HttpRoutes.java");
 
   /**
-   * Operations that a cluster with no archive and no application refuses. Their errors are checked
-   * instead.
+   * Operations that a cluster with no archive, no application and no notary refuses. Their errors
+   * are checked instead.
    */
   private static final Set<String> REFUSED =
-      Set.of("syncArchive", "takeOverArchive", "waiveArchive", "scanIndex");
+      Set.of("syncArchive", "takeOverArchive", "waiveArchive", "scanIndex", "notarise");
 
   /** The server routes events by an application's name, so its source does not spell this out. */
   private static final String EVENTS = "GET /v1/ledger";
@@ -97,6 +97,11 @@ class OpenApiIT {
       String now = node.put("/v1/kv/notes/greeting", "again").ok().text("txid");
       live.putAll(
           Map.of("at", now, "txid", now, "through", now, "Idempotency-Key", operation.id()));
+      if (operation.id().equals("receipt")) {
+        String account = "{\"account\": \"north/proved\", \"currency\": \"EUR\", \"balance\": 1}";
+        String opening = "{\"accounts\": [" + account + "]}";
+        live.put("txid", node.post("/v1/call/ledger.open", opening).ok().text("txid"));
+      }
       Answer answer = send(operation.id().equals("call") ? member : node, operation);
 
       assertThat(answer.code() == 200)

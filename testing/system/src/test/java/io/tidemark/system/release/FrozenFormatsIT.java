@@ -22,6 +22,7 @@ import io.tidemark.client.View;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Keys;
+import io.tidemark.ledger.Payment;
 import io.tidemark.ledger.Tables;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveKey;
@@ -105,6 +106,10 @@ class FrozenFormatsIT {
       Outcome again = north.write(Freezer.payment());
       assertThat(again.duplicate()).isTrue();
       assertThat(again.id()).hasToString(facts.payment());
+      assertThat(north.receipts().get(again.id()).verify(north.receipts().policy()).rows())
+          .singleElement()
+          .matches(row -> row.restatedAt() != null, "is older than the tree")
+          .returns(2500L, row -> Payment.decode(row.key(), row.value()).amount());
       assertThat(north.write(Freezer.overdraft()))
           .returns(true, Outcome::duplicate)
           .returns(true, Outcome::declined);

@@ -3,6 +3,7 @@ package io.tidemark.system.release;
 import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -17,7 +18,17 @@ public final class Programs {
         .anyMatch(folder -> Files.isExecutable(Path.of(folder, program)))) {
       return;
     }
-    String reason = program + " is not on the PATH";
+    skipUnlessInCi(program + " is not on the PATH");
+  }
+
+  /** Likewise if a command fails, as one does that imports a library which is not installed. */
+  public static void assumeWorks(String... command) throws IOException {
+    if (new ProcessBuilder(command).start().onExit().join().exitValue() != 0) {
+      skipUnlessInCi("'" + String.join(" ", command) + "' fails");
+    }
+  }
+
+  private static void skipUnlessInCi(String reason) {
     if ("true".equals(System.getenv("CI"))) {
       fail(reason + ", and CI skips nothing");
     }

@@ -25,6 +25,7 @@ import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.Payment;
 import io.tidemark.ledger.PaymentLookUp;
 import io.tidemark.ledger.Queries;
 import io.tidemark.ledger.Statements;
@@ -84,6 +85,9 @@ class RetirementIT {
           .returns(true, Outcome::duplicate);
       assertThatThrownBy(() -> admin.scan(Tables.PAYMENTS.name(), KeyRange.ALL, View.LINEARIZABLE))
           .hasMessageContaining("only in the archive");
+      assertThat(north.receipts().get(firstId).verify(north.receipts().policy()).rows())
+          .map(row -> Payment.decode(row.key(), row.value()).amount())
+          .containsExactly(7L);
       Bytes owner = Bytes.utf8("north/south/");
       String payments = Tables.PAYMENTS.name();
       assertThat(

@@ -1,0 +1,124 @@
+package io.tidemark.cli.receipt;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.history.HeadNote;
+import io.tidemark.api.history.TreeHead;
+import io.tidemark.api.receipt.MerkleHashes;
+import io.tidemark.api.receipt.ReceiptPolicy;
+import io.tidemark.api.receipt.SignerSet;
+import io.tidemark.client.Receipts;
+import java.util.HexFormat;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether a notary may sign the cluster's next head. It trusts nothing that it cannot
+ * verify.
+ */
+final class Notary {
+  private final LongFunction<Receipts.Growth> growthFrom;
+  private final UnaryOperator<ReceiptPolicy> follow;
+
+  /** What the notary makes of a head. */
+  sealed interface Finding {}
+
+  /** The head continues all that was signed. Store the memory, and only then sign. */
+  record Consistent(HeadNote head, NotaryMemory memory) implements Finding {}
+
+  /** The head is older than the last, as that of a node which lags. */
+  record Behind(HeadNote head) implements Finding {}
+
+  /** The pinned voters have signed two histories. */
+  record Forked(HeadNote head) implements Finding {}
+
+  /**
+   * The head's signers do not follow from the pinned ones, so only a person can accept them.
+   *
+   * @param name what that person gives to accept just this break
+   */
+  record Broken(String name, String explanation, Consistent ifAccepted) implements Finding {}
+
+  /** The two calls are those of {@link Receipts}. */
+  Notary(LongFunction<Receipts.Growth> growthFrom, UnaryOperator<ReceiptPolicy> follow) {
+    this.growthFrom = growthFrom;
+    this.follow = follow;
+  }
+
+  /** Fetches and judges a head. One that its own signers have not signed is {@code BAD_REQUEST}. */
+  Finding examine(NotaryMemory memory) {
+    TreeHead last = memory.lastTree();
+    Receipts.Growth growth = growthFrom.apply(last.size());
+    HeadNote head = growth.head();
+    ReceiptPolicy pinned = memory.pinned();
+    if (!growth.signers().epoch().equals(pinned.signers().epoch())) {
+      return breakOfHistory(memory, growth);
+    }
+    if (growth.signers().number() < pinned.signers().number() || head.tree().size() < last.size()) {
+      return new Behind(head);
+    }
+    ReceiptPolicy followed =
+        growth.signers().number() > pinned.signers().number() ? tryToFollow(pinned) : pinned;
+    if (followed != null && followed.signers().number() != growth.signers().number()) {
+      return new Behind(head);
+    }
+    ReceiptPolicy policy = followed == null ? ReceiptPolicy.of(growth.signers()) : followed;
+    policy.verify(head);
+    if (!MerkleHashes.provesConsistency(last, head.tree(), growth.consistency())) {
+      return new Forked(head);
+    }
+    var consistent = new Consistent(head, memory.after(policy, head, last.size()));
+    return followed != null
+        ? consistent
+        : new Broken(
+            nameOf(policy),
+            "The voters have new keys, which no majority of the pinned ones has signed. No signed row is lost.",
+            consistent);
+  }
+
+  private @Nullable ReceiptPolicy tryToFollow(ReceiptPolicy pinned) {
+    try {
+      return follow.apply(pinned);
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.BAD_REQUEST) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private Broken breakOfHistory(NotaryMemory memory, Receipts.Growth first) {
+    var policy = ReceiptPolicy.of(first.signers());
+    long signed = memory.lastTree().size();
+    for (TreeHead tree : memory.trees().reversed()) {
+      Receipts.Growth growth = tree.size() == signed ? first : growthFrom.apply(tree.size());
+      if (MerkleHashes.provesConsistency(tree, growth.head().tree(), growth.consistency())) {
+        policy.verify(growth.head());
+        return new Broken(
+            nameOf(policy),
+            explain(memory.pinned().signers().epoch(), first.signers(), signed, tree.size()),
+            new Consistent(growth.head(), memory.after(policy, growth.head(), tree.size())));
+      }
+    }
+    throw TidemarkException.badRequest("the node's proofs do not even continue the empty tree");
+  }
+
+  private static String explain(Epoch before, SignerSet now, long signed, long proved) {
+    SignerSet.Cut cut = now.cut();
+    String stated =
+        cut == null
+            ? "The cluster states no cut, so it may be another one."
+            : "Its voters have signed that it was cut after transaction %s, at %d rows."
+                .formatted(cut.lastKept(), cut.rows());
+    long lost = cut == null ? 0 : Math.max(0, signed - Math.max(proved, cut.rows()));
+    return "The history %s was restored or recovered as %s. %s Of the %d rows that this notary signed, %d are proved to be kept, %d are lost, and %d are in doubt."
+        .formatted(before, now.epoch(), stated, signed, proved, lost, signed - proved - lost);
+  }
+
+  private static String nameOf(ReceiptPolicy policy) {
+    return HexFormat.of().formatHex(MerkleHashes.sha256(Bytes.utf8(policy.text())).array(), 0, 16);
+  }
+}

@@ -1,0 +1,98 @@
+package io.tidemark.replica.receipt;
+
+import com.google.common.primitives.Longs;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.log.LogEntry;
+import io.tidemark.log.LogReader;
+import io.tidemark.log.TermHistory;
+import io.tidemark.log.TrimmedException;
+import io.tidemark.replica.Batches;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Stamp;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.engine.AppendedRows;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.tree.RowSource;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Reads committed record rows from the engine, or from the log if they are retired or undrained.
+ */
+public final class CommittedRows implements RowSource {
+  private static final int MOST_BYTES = 8 << 20;
+  private static final int MOST_TRANSACTIONS = 1 << 20;
+  private static final int LOG_BYTES_PER_TRANSACTION = 512;
+
+  private final Engine engine;
+  private final LogReader log;
+  private final TermHistory terms;
+
+  /** Ask it only about transactions that are Committed in this history of terms. */
+  public CommittedRows(Engine engine, LogReader log, TermHistory terms) {
+    this.engine = engine;
+    this.log = log;
+    this.terms = terms;
+  }
+
+  @Override
+  public AppendedRows read(long after, long through) {
+    long retired;
+    try (View state = engine.view()) {
+      retired = Horizon.read(state::get).retiredThrough().seqno();
+      long limit = Longs.min(through, state.position().seqno(), after + MOST_TRANSACTIONS);
+      if (after >= retired && after < limit) {
+        return AppendedRows.read(state, after, limit, MOST_BYTES);
+      }
+    }
+    try {
+      return fromLog(after, after < retired ? Math.min(through, retired) : through);
+    } catch (TrimmedException e) {
+      throw after < retired
+          ? new TidemarkException(
+              ErrorCode.TOO_OLD,
+              "the rows that this needs are retired, and the archive has given them up")
+          : notOnDisk().withCause(e);
+    }
+  }
+
+  private AppendedRows fromLog(long after, long through) {
+    List<AppendedRows.Appended> rows = new ArrayList<>();
+    var reader = new BatchReader();
+    long reached = after;
+    int bytes = (int) Math.min(MOST_BYTES, (through - after) * LOG_BYTES_PER_TRANSACTION);
+    for (LogEntry entry : log.read(after, bytes)) {
+      // The disk may still hold a deposed leader's entry where a committed one now belongs.
+      if (reached == through || terms.termAt(entry.lastSeqno()) != entry.term()) {
+        break;
+      }
+      reader.open(Batches.of(entry));
+      while (reader.nextTransaction() && reader.seqno() <= through) {
+        while (reader.seqno() > reached && reader.nextWriteIn(Family.RECORD)) {
+          var value =
+              new Versioned(
+                  entry.term(), reader.seqno(), Objects.requireNonNull(reader.copyValue()));
+          rows.add(new AppendedRows.Appended(reader.copyKey(), value));
+        }
+      }
+      reached = Math.min(through, entry.lastSeqno());
+    }
+    if (reached <= after) {
+      throw notOnDisk();
+    }
+    rows.sort(
+        Comparator.comparingLong(AppendedRows.Appended::seqno)
+            .thenComparingInt(row -> Stamp.number(row.key(), row.key().length)));
+    return new AppendedRows(rows, reached);
+  }
+
+  private static TidemarkException notOnDisk() {
+    return TidemarkException.unavailable("this node's disk has not taken what is committed");
+  }
+}

@@ -1,0 +1,291 @@
+package io.tidemark.replica.receipt;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
+import io.tidemark.api.Names;
+import io.tidemark.api.Order;
+import io.tidemark.api.Principal;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.HeadNote;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.receipt.NoteKey;
+import io.tidemark.api.receipt.ReceiptPolicy;
+import io.tidemark.api.receipt.SignerSet;
+import io.tidemark.log.LogReader;
+import io.tidemark.replica.answer.CertifiedCaller;
+import io.tidemark.replica.answer.ReadRights;
+import io.tidemark.replica.answer.ReadSources;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.AppendedRows.Appended;
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.tree.RowSource;
+import io.tidemark.store.tree.TreeReader;
+import io.tidemark.store.tree.TreeView;
+import io.tidemark.store.txn.Mutation;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.window.Span;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.NamedSigners;
+import io.tidemark.wire.v1.NotariseRequest;
+import io.tidemark.wire.v1.PolicyReply;
+import io.tidemark.wire.v1.PolicyRequest;
+import io.tidemark.wire.v1.ReceiptReply;
+import io.tidemark.wire.v1.ReceiptRequest;
+import io.tidemark.wire.v1.TreeReply;
+import io.tidemark.wire.v1.TreeRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Answers the requests for receipts, policies and notaries' heads. Any thread may call it.
+ *
+ * <p>Each takes two steps. The caller asks for a {@link Basis} until there is one, which never
+ * waits. It then has the answer made on a thread that may wait for the disk.
+ */
+public final class ReceiptIssuer {
+  private static final int PAGE_ROWS = 256;
+
+  /** A search among the rows of release 0.1.0 reads no more than this. */
+  private static final int MOST_FROZEN_ROWS = 5_000_000;
+
+  private final ReceiptKeeper keeper;
+  private final ReadSources sources;
+  private final Engine engine;
+
+  /** A head that a majority of these signers has signed, and a tree that reaches it. */
+  public record Basis(TreeView tree, StoredSigners signers, SharedHead head) {}
+
+  /** A page of a receipt, or what must be committed before there can be one. */
+  public sealed interface Answer {
+    record Ready(ReceiptReply reply) implements Answer {}
+
+    /**
+     * The rows are older than the tree, so a new transaction states them again. Give its ID to
+     * {@link #restated}, with this reply, which has no proofs yet.
+     */
+    record Restating(CompletableFuture<TxId> restatement, ReceiptReply reply) implements Answer {}
+  }
+
+  public ReceiptIssuer(ReceiptKeeper keeper, ReadSources sources, Engine engine) {
+    this.keeper = keeper;
+    this.sources = sources;
+    this.engine = engine;
+  }
+
+  /** A basis that has all rows of a Committed transaction, and the notaries that are asked for. */
+  public Optional<Basis> basisFor(TxId id, ReceiptRequest request) {
+    List<String> notaries = request.getNotariesList();
+    Limits.require("the number of notaries", notaries.size(), ReceiptPolicy.MAX_NOTARIES);
+    notaries.forEach(name -> Names.require("notary", name));
+    long named = notaries.stream().distinct().count();
+    long needed =
+        request.getNotaryQuorum() == 0 ? named : Integer.toUnsignedLong(request.getNotaryQuorum());
+    if (needed > named) {
+      throw TidemarkException.badRequest("%d is no quorum of %d notaries".formatted(needed, named));
+    }
+    return keeper
+        .provable()
+        .newest(agreed -> agreed.head().notaryLines(notaries).size() >= needed)
+        .filter(basis -> basis.tree.seqnoWithin(basis.head.tree().size()) >= id.seqno());
+  }
+
+  /** Any basis at all, or the newest of those that all notaries sign. */
+  public Optional<Basis> basis(boolean forNotaries) {
+    return keeper.provable().newest(agreed -> agreed.isForNotaries() || !forNotaries);
+  }
+
+  /** A page of the caller's rows. The log must go on into the archive, if they may be retired. */
+  public Answer receipt(
+      CertifiedCaller caller, ReceiptRequest request, Basis basis, LogReader log) {
+    TxId id = Wire.txId(request.getTxid());
+    boolean isOlderThanTree = id.seqno() <= basis.tree.beginning().afterSeqno();
+    RowSource source = rows(log);
+    try (ReadRights rights = ReadRights.toCommitted(caller, sources)) {
+      List<Appended> rows = new ArrayList<>();
+      if (isOlderThanTree) {
+        addOldRows(id, Wire.bytes(request.getUnder()), source, rights, rows);
+      } else {
+        source.forEach(id.seqno() - 1, id.seqno(), rows::add);
+      }
+      rows.removeIf(row -> !mayRead(rights, row));
+      if (request.getFrom() < 0 || request.getFrom() >= rows.size()) {
+        throw TidemarkException.about(
+            ErrorCode.NOT_FOUND,
+            id,
+            id + " has no record row that you may read; a decline or a plain write appends none");
+      }
+      List<Appended> page = pageOf(rows.subList(request.getFrom(), rows.size()));
+      ReceiptReply.Builder reply = ReceiptReply.newBuilder().setTxid(request.getTxid());
+      if (request.getFrom() + page.size() < rows.size()) {
+        reply.setNext(request.getFrom() + page.size());
+      }
+      return isOlderThanTree
+          ? new Answer.Restating(restate(caller.principal(), page), reply.build())
+          : new Answer.Ready(prove(page, request, basis, source, reply));
+    }
+  }
+
+  /** Adds the proofs of a restatement's rows to its reply. */
+  public ReceiptReply restated(
+      TxId restatement, ReceiptReply reply, ReceiptRequest request, Basis basis, LogReader log) {
+    RowSource source = rows(log);
+    List<Appended> rows = new ArrayList<>();
+    source.forEach(restatement.seqno() - 1, restatement.seqno(), rows::add);
+    return prove(rows, request, basis, source, reply.toBuilder());
+  }
+
+  /** The present policy, with the changes of signers that lead to it from the caller's. */
+  public PolicyReply policy(PolicyRequest request, Basis basis) {
+    SignerSet present = basis.signers.signers();
+    PolicyReply.Builder reply =
+        PolicyReply.newBuilder()
+            .setPolicy(ReceiptPolicy.of(present).text())
+            .setPresent(named(basis.signers, basis.head.note(present, List.of()).encode()));
+    long known = request.getAfterSigners() <= 0 ? present.number() : request.getAfterSigners();
+    try (Snapshot state = sources.store().committedSnapshot()) {
+      for (long number = known;
+          number < present.number() && reply.getHandOversCount() < PAGE_ROWS;
+          number++) {
+        StoredSigners next = StoredSigners.read(state, number + 1);
+        Bytes note = StoredSigners.handOver(state, number + 1);
+        if (next != null && note != null) {
+          reply.addHandOvers(named(next, note));
+        }
+      }
+    }
+    return reply.build();
+  }
+
+  /** The basis's head, and the proof that its tree begins with that of the size asked for. */
+  public TreeReply tree(TreeRequest request, Basis basis, LogReader log) {
+    HeadNote note = basis.head.note(basis.signers.signers(), List.of());
+    TreeReply.Builder reply = TreeReply.newBuilder().setHead(named(basis.signers, note.encode()));
+    try (Snapshot state = sources.store().committedSnapshot()) {
+      new TreeReader(basis.tree, state, rows(log))
+          .consistency(request.getFromSize(), basis.head.tree().size())
+          .forEach(hash -> reply.addConsistency(Wire.bytes(hash)));
+    }
+    return reply.build();
+  }
+
+  /**
+   * Keeps the cosignature of the caller's own notary. Only the holders of its public key can tell
+   * whether it is sound, so a bad one spoils only the receipts that ask for this notary.
+   */
+  public void notarise(Principal caller, NotariseRequest request) {
+    HeadNote note = HeadNote.parse(Wire.bytes(request.getNoteBytes()));
+    String name = NoteKey.NOTARY_PREFIX + caller.name();
+    var line = new HeadNote.Signature(name, note.value(name));
+    if (line.value().length() != NoteKey.COSIGNATURE_BYTES) {
+      throw TidemarkException.badRequest("the line " + name + " is no cosignature");
+    }
+    Basis basis =
+        keeper
+            .provable()
+            .newest(agreed -> agreed.head().text().equals(note.text()))
+            .orElseThrow(
+                () ->
+                    new TidemarkException(
+                        ErrorCode.NOT_FOUND,
+                        "this is not one of the node's recent heads; fetch the next"));
+    keeper.notarised(basis.head, line);
+  }
+
+  private static NamedSigners named(StoredSigners signers, Bytes note) {
+    return NamedSigners.newBuilder()
+        .setSigners(signers.json().asUtf8())
+        .setNote(note.asUtf8())
+        .build();
+  }
+
+  private RowSource rows(LogReader log) {
+    return new CommittedRows(engine, log, sources.replica().replicaStatus().terms());
+  }
+
+  private ReceiptReply prove(
+      List<Appended> rows,
+      ReceiptRequest request,
+      Basis basis,
+      RowSource source,
+      ReceiptReply.Builder reply) {
+    HeadNote note = basis.head.note(basis.signers.signers(), request.getNotariesList());
+    try (Snapshot state = sources.store().committedSnapshot()) {
+      var tree = new TreeReader(basis.tree, state, source);
+      rows.forEach(row -> reply.addProofs(tree.prove(row, note).text()));
+    }
+    return reply.build();
+  }
+
+  /** It runs as the caller, so that it counts against that identity's share. */
+  private CompletableFuture<TxId> restate(Principal caller, List<Appended> rows) {
+    Bytes owner = Bytes.utf8(caller.name() + "/");
+    List<Mutation> copies =
+        rows.stream()
+            .map(row -> TreeReader.stated(row).restatement())
+            .<Mutation>map(value -> new Mutation.AppendDated(Table.RESTATED.name(), owner, value))
+            .toList();
+    return TreeCommit.commit(sources.replica(), caller, new Operation.ServerWrite(copies));
+  }
+
+  private static boolean mayRead(ReadRights rights, Appended row) {
+    Table table = rights.catalog().table(Space.ofKey(row.key()).name());
+    return rights.allows(table.readRule(), Space.userKey(row.key()));
+  }
+
+  private static List<Appended> pageOf(List<Appended> rows) {
+    int count = 0;
+    for (long bytes = 0;
+        count < Math.min(rows.size(), PAGE_ROWS) && bytes < Limits.PAGE_BYTES / 4;
+        count++) {
+      bytes += rows.get(count).stored().bytes().length();
+    }
+    return rows.subList(0, count);
+  }
+
+  /** Release 0.2.0 appended rows. Those of 0.1.0 never retire, and their keys have no ID. */
+  private static void addOldRows(
+      TxId id, Bytes under, RowSource source, ReadRights rights, List<Appended> rows) {
+    TidemarkException givenUp = null;
+    try {
+      source.forEach(id.seqno() - 1, id.seqno(), rows::add);
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.TOO_OLD) {
+        throw e;
+      }
+      givenUp = e;
+    }
+    if (rows.isEmpty()) {
+      rights.catalog().tables().stream()
+          .filter(table -> table.layout() == Table.Layout.RECORD)
+          .forEach(table -> addFrozenRows(id, table, under, rights.committed(), rows));
+    }
+    if (rows.isEmpty() && givenUp != null) {
+      throw givenUp;
+    }
+  }
+
+  private static void addFrozenRows(
+      TxId id, Table table, Bytes under, Snapshot state, List<Appended> rows) {
+    Span span = Span.of(new Space(Family.APPEND, table.name()), KeyRange.prefix(under));
+    try (Cursor frozen = state.cursor(span, Order.FORWARD)) {
+      for (int read = 0; frozen.next(); read++) {
+        if (read == MOST_FROZEN_ROWS) {
+          throw TidemarkException.badRequest(
+              id
+                  + " may be among the many rows of release 0.1.0; say in 'under' how its key starts, as with PAYER/PAYEE/");
+        }
+        if (frozen.value().version().equals(id)) {
+          rows.add(new Appended(frozen.key(), frozen.value()));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.tidemark.replica.receipt;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.api.procedure.Transaction;
+import io.tidemark.api.receipt.SignerSet;
+import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
+import io.tidemark.log.TermHistory;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.tree.GrowingTree;
+import io.tidemark.store.tree.StoredTree;
+import io.tidemark.store.tree.TreeLimits;
+import io.tidemark.store.tree.TreeStretch;
+import io.tidemark.store.tree.TreeView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what the leader commits for the tree and its signers, one transaction at a time. Each
+ * does nothing if an earlier leader's came first.
+ *
+ * <p>A small cluster in which nobody asks for a receipt writes nothing. The tree can be begun late,
+ * since it is made from rows that the nodes still have.
+ */
+final class TreeWrites {
+  /** How long the first signers wait for the key of a voter that has not been heard from. */
+  private static final long MISSING_KEY_NANOS = Duration.ofMillis(1500).toNanos();
+
+  private final SigningHost host;
+  private final TreeLimits limits;
+  private OptionalLong lacksKeySinceNanos = OptionalLong.empty();
+
+  /** What the decision goes by. {@code agreed} is the newest head that a majority has signed. */
+  record Facts(
+      Countersigning.Own own,
+      Snapshot state,
+      @Nullable GrowingTree tree,
+      @Nullable SharedHead agreed,
+      Map<String, Bytes> heardKeys,
+      boolean isWanted,
+      long nowNanos) {}
+
+  TreeWrites(SigningHost host, TreeLimits limits) {
+    this.host = host;
+    this.limits = limits;
+  }
+
+  /** The transaction that is due, or null. */
+  @Nullable Consumer<Transaction> next(Facts facts) {
+    TreeView view = facts.own.tree();
+    if (facts.tree == null || view == null) {
+      return facts.isWanted || mustBegin(facts.state) ? begin(facts.state) : null;
+    }
+    StoredSigners stored = facts.own.signers();
+    SignerSet next = stored != null || facts.isWanted ? nextSigners(facts, view) : null;
+    if (next != null) {
+      return tx -> StoredSigners.store(tx, next);
+    }
+    // Until a break is stated, the leaves around it must stay in memory.
+    boolean owesBreak =
+        stored != null && !stored.signers().epoch().equals(facts.own.head().epoch());
+    if (facts.agreed == null || (owesBreak && !facts.tree.isFull())) {
+      return null;
+    }
+    Consumer<Transaction> handOver =
+        stored == null ? null : handOver(stored, facts.agreed, facts.state);
+    return handOver != null ? handOver : stretches(facts.tree, view, facts.agreed, facts.state);
+  }
+
+  /**
+   * The rows since the upgrade are now too many to hash at a moment's notice, or soon to retire.
+   */
+  private boolean mustBegin(Snapshot state) {
+    long after = StoredTree.wouldBeginAfter(state);
+    return state.version().seqno() - after >= leavesPerWrite() || lastSealSeqno(state) > after;
+  }
+
+  private Consumer<Transaction> begin(Snapshot state) {
+    var beginning =
+        new StoredTree.Beginning(
+            StoredTree.wouldBeginAfter(state), host.newSecret(StoredTree.SECRET_BYTES));
+    return tx -> StoredTree.begin(tx, beginning);
+  }
+
+  /** The signers as they should be, or null if they are so, or cannot be stated yet. */
+  private @Nullable SignerSet nextSigners(Facts facts, TreeView view) {
+    SignerSet last = facts.own.signers() == null ? null : facts.own.signers().signers();
+    Membership members = host.members();
+    Map<String, Bytes> keys = new TreeMap<>(last == null ? Map.of() : last.keys());
+    keys.putAll(facts.heardKeys);
+    keys.keySet().retainAll(members.voters().stream().map(NodeId::name).toList());
+    Epoch epoch = facts.own.head().epoch();
+    boolean isSameEpoch = last != null && last.epoch().equals(epoch);
+    if (!isSameEpoch && last != null && !last.epoch().history().equals(epoch.history())) {
+      keys.keySet().retainAll(facts.heardKeys.keySet()); // The others are the parent cluster's.
+    }
+    if (keys.size() < members.quorum()
+        || awaitsKey(keys.size() < members.voters().size(), facts.nowNanos)) {
+      return null;
+    }
+    if (last != null && isSameEpoch) {
+      return keys.equals(last.keys()) && members.quorum() == last.quorum()
+          ? null
+          : new SignerSet(last.number() + 1, epoch, keys, members.quorum(), last.cut());
+    }
+    long number = last == null ? 1 : last.number() + 1;
+    TermHistory terms = facts.own.status().terms().truncateAfter(facts.own.head().id().seqno());
+    if (terms.breakTerm() == 0) {
+      return new SignerSet(number, epoch, keys, members.quorum(), null);
+    }
+    long kept = terms.firstSeqnoAfter(terms.breakTerm() - 1).orElseThrow() - 1;
+    OptionalLong rows = view.sizeAfter(kept);
+    SignerSet.Cut cut =
+        rows.isEmpty()
+            ? null
+            : new SignerSet.Cut(new TxId(terms.termAt(kept), kept), rows.getAsLong());
+    return view.hashedSeqno() < kept
+        ? null
+        : new SignerSet(number, epoch, keys, members.quorum(), cut);
+  }
+
+  private boolean awaitsKey(boolean lacksOne, long nowNanos) {
+    lacksKeySinceNanos =
+        lacksOne ? OptionalLong.of(lacksKeySinceNanos.orElse(nowNanos)) : OptionalLong.empty();
+    return lacksOne && nowNanos - lacksKeySinceNanos.orElse(nowNanos) < MISSING_KEY_NANOS;
+  }
+
+  /** Keeps the proof that the signers before these agreed to them, for banks that pinned those. */
+  private static @Nullable Consumer<Transaction> handOver(
+      StoredSigners present, SharedHead agreed, Snapshot state) {
+    long number = present.signers().number();
+    StoredSigners before =
+        StoredSigners.handOver(state, number) == null
+            ? StoredSigners.read(state, number - 1)
+            : null;
+    if (before == null || !agreed.names(present) || !agreed.hasQuorumOf(before.signers())) {
+      return null;
+    }
+    Bytes note = agreed.note(before.signers(), List.of()).encode();
+    return tx -> StoredSigners.storeHandOver(tx, number, note);
+  }
+
+  /**
+   * Stores whole tiles once enough of them wait, and everything once its period is sealed. It
+   * stores only what a majority has signed, so that one node's fault cannot enter the tree for
+   * good.
+   */
+  private @Nullable Consumer<Transaction> stretches(
+      GrowingTree tree, TreeView view, SharedHead agreed, Snapshot state) {
+    long signed = Math.min(view.size(), agreed.tree().size());
+    long waiting = signed - view.storedSize();
+    boolean isSealed = waiting > 0 && view.seqnoWithin(view.storedSize()) < lastSealSeqno(state);
+    if (!isSealed && waiting < leavesPerWrite()) {
+      return null;
+    }
+    List<TreeStretch> stretches =
+        tree.unstored(isSealed ? signed : signed - signed % limits.tileLeaves());
+    return stretches.isEmpty() ? null : tx -> StoredTree.store(tx, stretches);
+  }
+
+  private long leavesPerWrite() {
+    return (long) limits.tileLeaves() * limits.tilesPerWrite();
+  }
+
+  private static long lastSealSeqno(Snapshot state) {
+    Row horizon = state.row(Horizon.TABLE, Horizon.KEY);
+    return horizon == null ? 0 : horizon.version().seqno();
+  }
+}
