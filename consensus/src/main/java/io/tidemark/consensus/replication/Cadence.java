@@ -36,6 +36,9 @@ final class Cadence {
    */
   private static final int LATE_IN_A_ROW = 4;
 
+  /** A leader that writes this much in each step has proposals waiting. */
+  private static final long BACKLOG_STEP_BYTES = 256 << 10;
+
   /** Inside one region a commit is so quick that even the least spacing would be noticed. */
   private static final int ENTRIES_PER_COMMIT = 8;
 
@@ -55,6 +58,7 @@ final class Cadence {
   private int lateInARow;
 
   private long lastSeqno;
+  private long firstEntryAt = NEVER;
   private long lastEntryAt = NEVER;
   private long lastWrittenBytes;
   private long meanGapNanos = 2 * LONGEST_SPACING_NANOS;
@@ -78,6 +82,7 @@ final class Cadence {
     dense = meanGapNanos < (dense ? SPLIT_UNTIL_NANOS : SPLIT_BELOW_NANOS);
     dense |= meanEntryBytes >= LARGE_ENTRY_BYTES && meanGapNanos < 2 * SPLIT_BELOW_NANOS;
     lastSeqno = seqno;
+    firstEntryAt = firstEntryAt == NEVER ? now : firstEntryAt;
     lastEntryAt = now;
     lastWrittenBytes = writtenBytes;
     if (timedSeqno == 0) {
@@ -99,7 +104,7 @@ final class Cadence {
     meanQueueingNanos =
         smoothed(meanQueueingNanos, Math.clamp(commitNanos - majorityTrip, 0, mostNanos));
     lateInARow = commitNanos - majorityTrip >= mostNanos ? lateInARow + 1 : 0;
-    if (lateInARow >= LATE_IN_A_ROW) {
+    if (lateInARow >= LATE_IN_A_ROW && !worksOffOutage(now)) {
       sparePackets(now);
     }
   }
@@ -113,9 +118,16 @@ final class Cadence {
   }
 
   boolean isSplit(long now) {
-    return now >= sparingUntil
-        && dense
-        && 1000 * meanEntryBytes < SPLIT_BELOW_BYTES_PER_MICROSECOND * meanGapNanos;
+    boolean isAffordable = 1000 * meanEntryBytes < SPLIT_BELOW_BYTES_PER_MICROSECOND * meanGapNanos;
+    return now >= sparingUntil && ((dense && isAffordable) || worksOffOutage(now));
+  }
+
+  /**
+   * The writes that waited for an election look like a bulk load, and commit late. But hubs would
+   * slow them further, since the new leader's neighbours have the same backlog to run.
+   */
+  private boolean worksOffOutage(long now) {
+    return meanEntryBytes >= BACKLOG_STEP_BYTES && now - firstEntryAt < 2 * timing.settle();
   }
 
   /**

@@ -43,6 +43,12 @@ class CadenceTest {
   }
 
   @Test
+  void aNewLeaderSendsItsBacklogStraightForSomeSeconds() {
+    assertThat(write(400, 8, 500_000, 50)).isGreaterThan(0.95);
+    assertThat(write(400, 8, 500_000, 50)).isLessThan(0.3);
+  }
+
+  @Test
   void sparseEntriesAndBulkLoadsGoThroughHubs() {
     assertThat(write(1000, 2, 1000, 0)).isZero();
     assertThat(write(1000, 1, 256_000, 0)).isLessThan(0.01);

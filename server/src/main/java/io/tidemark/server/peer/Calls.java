@@ -128,8 +128,8 @@ public final class Calls {
   }
 
   private static byte[] frameOf(Topic topic, long number, int kind, byte[] body) {
-    ByteBuffer frame = Frames.allocate(topic, HEADER_BYTES + body.length);
-    return Frames.bytesOf(frame.putLong(number).put((byte) kind).put(body));
+    ByteBuffer frame = PeerFrames.allocate(topic, HEADER_BYTES + body.length);
+    return PeerFrames.bytesOf(frame.putLong(number).put((byte) kind).put(body));
   }
 
   private static String describe(Throwable failure) {

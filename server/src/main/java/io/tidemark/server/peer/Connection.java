@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An authenticated connection on one lane, which carries {@link Frames}. */
+/** An authenticated connection on one lane, which carries {@link PeerFrames}. */
 final class Connection implements PeerSocket.Listener {
 
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private final PeerSocket socket;
-  private final Frames frames;
+  private final PeerFrames frames;
   private final Identity identity;
   private final Greeting greeting;
   private final int version;
@@ -42,7 +42,7 @@ final class Connection implements PeerSocket.Listener {
     this.version = version;
     this.open = open;
     this.dialled = dialled;
-    frames = new Frames(open.lane());
+    frames = new PeerFrames(open.lane());
     socket = new PeerSocket(channel, engine, open.loop(), this);
   }
 
@@ -128,7 +128,7 @@ final class Connection implements PeerSocket.Listener {
   /** Sends an empty frame, unless something else has been sent since the last call. */
   void keepAlive() {
     if (!spoke) {
-      var _ = socket.send(Frames.allocate(0).array(), lane().maxQueuedBytes());
+      var _ = socket.send(PeerFrames.allocate(0).array(), lane().maxQueuedBytes());
     }
     spoke = false;
   }

@@ -46,7 +46,7 @@ public final class ConsensusLanes {
     for (Route.Hop hop : route.hops()) {
       routed.addHops(Peer.Routed.Hop.newBuilder().setFrom(hop.from()).setTo(hop.to()));
     }
-    passOn(route, Frames.of(Topic.ENTRIES, routed.build()));
+    passOn(route, PeerFrames.of(Topic.ENTRIES, routed.build()));
   }
 
   private void receive(String peer, Peer.Consensus message) {
@@ -58,7 +58,7 @@ public final class ConsensusLanes {
 
   /** Passes the frame on before unpacking it. */
   private void receiveBulk(Connection connection, ByteBuffer frame) throws IOException {
-    Peer.Routed routed = Frames.parse(Peer.Routed.parser(), frame);
+    Peer.Routed routed = PeerFrames.parse(Peer.Routed.parser(), frame);
     var hops = new ArrayList<Route.Hop>(routed.getHopsCount());
     for (Peer.Routed.Hop hop : routed.getHopsList()) {
       hops.add(new Route.Hop(hop.getFrom(), hop.getTo()));
@@ -68,7 +68,7 @@ public final class ConsensusLanes {
     boolean onRoute =
         message.hasAppend() && route.hops().contains(new Route.Hop(connection.peer(), self));
     if (onRoute) {
-      passOn(route, Frames.bytesOf(frame));
+      passOn(route, PeerFrames.bytesOf(frame));
     }
     String author = onRoute ? route.author() : connection.peer();
     peers.packer().unpack(connection, frame.remaining(), () -> receive(author, message));

@@ -58,7 +58,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private boolean decoded;
 
     OneFrame() {
-      super(Frames.LENGTH_BYTES + MAX_GREETING_BYTES, 0, Frames.LENGTH_BYTES);
+      super(PeerFrames.LENGTH_BYTES + MAX_GREETING_BYTES, 0, PeerFrames.LENGTH_BYTES);
     }
 
     @Override
@@ -121,7 +121,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   private static ChannelFuture send(Channel channel, Greeting greeting) {
-    byte[] frame = Frames.fill(Frames.allocate(greeting.getSerializedSize()), greeting);
+    byte[] frame = PeerFrames.fill(PeerFrames.allocate(greeting.getSerializedSize()), greeting);
     return channel.writeAndFlush(Unpooled.wrappedBuffer(frame));
   }
 
@@ -141,7 +141,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) throws IOException {
-    frame.skipBytes(Frames.LENGTH_BYTES);
+    frame.skipBytes(PeerFrames.LENGTH_BYTES);
     if (identity == null || result.isDone()) {
       throw new IOException("it greeted out of turn");
     }

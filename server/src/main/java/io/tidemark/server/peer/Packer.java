@@ -33,7 +33,6 @@ final class Packer {
   Packer(PeerLoop core, Executor helper) {
     this.core = core;
     this.helper = helper;
-    helper.execute(core::countCallersLoad);
   }
 
   /** Runs work that compresses so many bytes and sends them, now or on the other thread. */

@@ -9,7 +9,9 @@ import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidemark.store.os.Scheduler;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 
 /**
  * The {@code core} thread. Each turn reads the sockets of the write path and then does the {@link
@@ -31,48 +33,28 @@ public final class PeerLoop {
     long turn();
   }
 
-  /** The work of the loop and its helpers, in percent of one processor. */
-  interface Load {
-    /** Only the socket thread asks. Waits are those of a ready thread for a processor. */
-    int percent(boolean countsWaits);
-
-    /** Adds the calling thread to those that are measured. */
-    default void countCaller() {}
-  }
-
   /** Tells Netty not to wait for input. */
   private static final long NO_WAIT = -1;
 
   /** The most of a turn that goes to tasks from other threads. */
   private static final long TASKS_NANOS = 2_000_000;
 
-  /** Once all of the work takes more of one processor than this, the {@link Packer} helps. */
-  private static final int PACKING_PERCENT = 85;
-
-  /**
-   * Above this, a follower's sockets and duty have a thread each, so that it acknowledges sooner.
-   */
-  private static final int RELIEF_PERCENT = 55;
-
-  /** The same for a leader, of whose work the packer has a quarter by then. */
-  private static final int LEADERS_RELIEF_PERCENT = 100;
-
   private final Thread thread;
   private final Thread relief;
-  private final Load load;
+  private final Supplier<OptionalInt> load;
   private final ManualIoEventLoop sockets;
   private final Object turnLock = new Object();
   private volatile Duty duty = Duty.NONE;
   private volatile boolean woken;
-  private volatile boolean relieved;
+
   private volatile boolean leading;
-  private volatile boolean needsPacker;
+  private volatile Staffing staffing = Staffing.ALONE;
 
   PeerLoop(IoHandlerFactory transport) {
-    this(transport, new ThreadLoad());
+    this(transport, new ThreadLoad()::sample);
   }
 
-  PeerLoop(IoHandlerFactory transport, Load load) {
+  PeerLoop(IoHandlerFactory transport, Supplier<OptionalInt> load) {
     thread = new DefaultThreadFactory("core", true).newThread(this::run);
     thread.setName("core");
     relief = new DefaultThreadFactory("core", true).newThread(this::relieve);
@@ -82,7 +64,7 @@ public final class PeerLoop {
         new ManualIoEventLoop(thread, transport) {
           @Override
           protected boolean canBlock() {
-            return relieved || !woken;
+            return staffing == Staffing.RELIEVED || !woken;
           }
         };
     relief.start();
@@ -104,7 +86,7 @@ public final class PeerLoop {
   /** Has another turn begin at once. It makes a system call only if the thread sleeps. */
   public void wake() {
     woken = true;
-    if (relieved) {
+    if (staffing == Staffing.RELIEVED) {
       LockSupport.unpark(relief);
     } else if (!sockets.inEventLoop()) {
       sockets.wakeup();
@@ -115,16 +97,11 @@ public final class PeerLoop {
     return sockets;
   }
 
-  /** Counts the calling thread's time as part of this loop's load, as it does some of the work. */
-  void countCallersLoad() {
-    load.countCaller();
-  }
-
   /**
    * Whether the calling thread has the duty, and is too busy to compress or expand messages too.
    */
   boolean needsPacker() {
-    return needsPacker && !(relieved && sockets.inEventLoop());
+    return staffing != Staffing.ALONE && Thread.currentThread().equals(dutyThread());
   }
 
   /** Closes the connections and ends the threads. */
@@ -133,28 +110,16 @@ public final class PeerLoop {
     Uninterruptibles.joinUninterruptibly(thread, Duration.ofSeconds(5));
   }
 
+  private Thread dutyThread() {
+    return staffing == Staffing.RELIEVED ? relief : thread;
+  }
+
   private void run() {
     Scheduler.takeShortTurns();
     Scheduler.wakeOnTime();
-    load.countCaller();
     while (!sockets.isTerminated()) {
-      // A leader that waits for a processor holds up every node, and more threads get it more time.
-      int percent = load.percent(leading);
-      needsPacker = percent > PACKING_PERCENT;
-      boolean needsRelief = percent > (leading ? LEADERS_RELIEF_PERCENT : RELIEF_PERCENT);
-      if (needsRelief != relieved) {
-        setRelieved(!relieved);
-      }
-      long pauseNanos = relieved ? Duty.NONE.turn() : takeTurn();
+      long pauseNanos = takeTurn();
       sockets.run(pauseNanos > 0 ? pauseNanos : NO_WAIT, TASKS_NANOS);
-    }
-    LockSupport.unpark(relief);
-  }
-
-  /** Whoever gets the duty begins with a turn, which serves any wake-up that went to the other. */
-  private void setRelieved(boolean isRelieved) {
-    synchronized (turnLock) {
-      relieved = isRelieved;
     }
     LockSupport.unpark(relief);
   }
@@ -162,22 +127,35 @@ public final class PeerLoop {
   private void relieve() {
     Scheduler.takeShortTurns();
     Scheduler.wakeOnTime();
-    load.countCaller();
     while (!sockets.isTerminated()) {
-      long pauseNanos;
-      synchronized (turnLock) {
-        pauseNanos = relieved ? takeTurn() : Long.MAX_VALUE;
-      }
-      if (!relieved || !woken) {
+      long pauseNanos = takeTurn();
+      if (staffing != Staffing.RELIEVED || !woken) {
         LockSupport.parkNanos(pauseNanos);
       }
     }
   }
 
+  /**
+   * Does the duty if the calling thread has it, and returns how long that thread may then sleep.
+   */
   private long takeTurn() {
+    if (!Thread.currentThread().equals(dutyThread())) {
+      return Duty.NONE.turn();
+    }
     synchronized (turnLock) {
       woken = false;
-      return duty.turn();
+      long pauseNanos = duty.turn();
+      load.get().ifPresent(this::restaff);
+      return pauseNanos;
+    }
+  }
+
+  /** Only the thread that has the duty gives it away. The other then begins with a turn. */
+  private void restaff(int busyPercent) {
+    Staffing next = staffing.next(busyPercent, leading);
+    if (next != staffing) {
+      staffing = next;
+      wake();
     }
   }
 }

@@ -114,8 +114,9 @@ public final class Peers implements AutoCloseable {
     lane(topic.lane())
         .serve(
             topic,
-            (connection, frame) -> receiver.accept(connection.peer(), Frames.parse(parser, frame)));
-    return (peer, message) -> send(peer, topic.lane(), Frames.of(topic, message));
+            (connection, frame) ->
+                receiver.accept(connection.peer(), PeerFrames.parse(parser, frame)));
+    return (peer, message) -> send(peer, topic.lane(), PeerFrames.of(topic, message));
   }
 
   private <M extends MessageLite> Messages<M> openForward(
@@ -132,7 +133,7 @@ public final class Peers implements AutoCloseable {
                     () -> {
                       ByteBuffer message =
                           Compression.unpack(frame, Lane.FORWARD.maxMessageBytes());
-                      receiver.accept(connection.peer(), Frames.parse(parser, message));
+                      receiver.accept(connection.peer(), PeerFrames.parse(parser, message));
                     });
               }
             });

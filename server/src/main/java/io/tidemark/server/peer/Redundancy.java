@@ -25,10 +25,10 @@ final class Redundancy {
     int bytes = message.getSerializedSize();
     if (bytes <= mostPlainBytes) {
       ByteBuffer frame = numbered(topic, Compression.HEADER_BYTES + bytes);
-      return Frames.fill(frame.putInt(Compression.PLAIN), message);
+      return PeerFrames.fill(frame.putInt(Compression.PLAIN), message);
     }
     byte[] packed = Compression.packMessage(message.toByteArray());
-    return Frames.bytesOf(numbered(topic, packed.length).put(packed));
+    return PeerFrames.bytesOf(numbered(topic, packed.length).put(packed));
   }
 
   boolean isTwiceWanted() {
@@ -50,7 +50,7 @@ final class Redundancy {
   }
 
   private ByteBuffer numbered(Topic topic, int packedBytes) {
-    return Frames.allocate(topic, HEADER_BYTES + packedBytes)
+    return PeerFrames.allocate(topic, HEADER_BYTES + packedBytes)
         .putLong(lastNumber.incrementAndGet())
         .put((byte) (arrivals.isLossy(System.nanoTime()) ? 1 : 0));
   }

@@ -6,63 +6,43 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
-/** How much of one processor some threads have needed together, over the last tenth of a second. */
-final class ThreadLoad implements PeerLoop.Load {
+/** For how much of the time the calling thread runs, or is ready and waits for a processor. */
+final class ThreadLoad {
   private static final long SAMPLE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Path SCHEDULER_FIGURES = Path.of("/proc/thread-self/schedstat");
 
-  private final List<Thread> threads = new CopyOnWriteArrayList<>();
-  private final List<Path> schedulerFiles = new CopyOnWriteArrayList<>();
-  private long sampledNanos = System.nanoTime();
-  private long ranNanos;
+  private @Nullable Thread thread;
+  private long sampledNanos;
+  private long busyNanos;
   private long waitedNanos;
-  private int ranPercent;
-  private int waitedPercent;
 
-  @Override
-  public void countCaller() {
-    threads.add(Thread.currentThread());
+  /** Returns a percentage whenever a sample ends. A call from another thread begins a new one. */
+  OptionalInt sample() {
+    long nowNanos = System.nanoTime();
+    long spanNanos = nowNanos - sampledNanos;
+    boolean isSameThread = Thread.currentThread().equals(thread);
+    if (isSameThread && spanNanos < SAMPLE_NANOS) {
+      return OptionalInt.empty();
+    }
+    long busyBeforeNanos = busyNanos;
+    readWaits();
+    busyNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() + waitedNanos;
+    thread = Thread.currentThread();
+    sampledNanos = nowNanos;
+    return isSameThread
+        ? OptionalInt.of((int) (100 * (busyNanos - busyBeforeNanos) / spanNanos))
+        : OptionalInt.empty();
+  }
+
+  private void readWaits() {
     try {
-      schedulerFiles.add(Path.of("/proc/thread-self/schedstat").toRealPath());
+      String figures = Files.readString(SCHEDULER_FIGURES);
+      waitedNanos = Long.parseLong(Splitter.on(' ').splitToList(figures).get(1));
     } catch (IOException _) {
-      // This kernel does not tell how long a thread waits.
+      // This kernel does not tell, or the process is out of file descriptors.
     }
-  }
-
-  @Override
-  public int percent(boolean countsWaits) {
-    long spanNanos = System.nanoTime() - sampledNanos;
-    if (spanNanos >= SAMPLE_NANOS) {
-      long ran = readRanNanos();
-      long waited = readWaitedNanos();
-      ranPercent = (int) (100 * (ran - ranNanos) / spanNanos);
-      waitedPercent = (int) (100 * (waited - waitedNanos) / spanNanos);
-      sampledNanos += spanNanos;
-      ranNanos = ran;
-      waitedNanos = waited;
-    }
-    return ranPercent + (countsWaits ? waitedPercent : 0);
-  }
-
-  private long readRanNanos() {
-    long nanos = 0;
-    for (Thread thread : threads) {
-      nanos += ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId());
-    }
-    return nanos;
-  }
-
-  private long readWaitedNanos() {
-    long nanos = 0;
-    try {
-      for (Path file : schedulerFiles) {
-        nanos += Long.parseLong(Splitter.on(' ').splitToList(Files.readString(file)).get(1));
-      }
-    } catch (IOException _) {
-      return waitedNanos; // The process is out of file descriptors, or a thread has ended.
-    }
-    return nanos;
   }
 }

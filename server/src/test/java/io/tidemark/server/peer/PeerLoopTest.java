@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.nio.NioIoHandler;
 import java.time.Duration;
+import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,7 +17,8 @@ import org.junit.jupiter.api.Test;
 
 class PeerLoopTest {
   private final AtomicBoolean busy = new AtomicBoolean();
-  private final PeerLoop loop = new PeerLoop(NioIoHandler.newFactory(), _ -> busy.get() ? 200 : 0);
+  private final PeerLoop loop =
+      new PeerLoop(NioIoHandler.newFactory(), () -> OptionalInt.of(busy.get() ? 100 : 0));
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger inTurn = new AtomicInteger();
   private final AtomicInteger mostInTurn = new AtomicInteger();

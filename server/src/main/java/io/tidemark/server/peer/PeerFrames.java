@@ -16,14 +16,14 @@ import org.jspecify.annotations.Nullable;
  * bytes, of which the first names the topic. An empty frame only keeps the connection alive.
  */
 @SuppressWarnings("ByteBufferBackingArray") // A frame fills an array of its own.
-final class Frames {
+final class PeerFrames {
   static final int LENGTH_BYTES = Integer.BYTES;
 
   private final Lane lane;
   private final ByteBuffer length = ByteBuffer.allocate(LENGTH_BYTES);
   private @Nullable ByteBuffer partial;
 
-  Frames(Lane lane) {
+  PeerFrames(Lane lane) {
     this.lane = lane;
   }
 
