@@ -75,7 +75,7 @@ final class CallWatcher implements AutoCloseable {
       if (allocated - first.allocatedBytes() > MemoryAllowance.SUSPECT_BYTES) {
         greedy.add(call.fingerprint());
       }
-      if (nowNanos - first.nanos() > timeLimit.toNanos()
+      if (call.hasUsedUp(timeLimit, nowNanos - first.nanos())
           && call.kind() != RunningCall.Kind.FIRST_RUN) {
         call.interrupt();
         warn("Procedure {} is past its time limit, for {}", call.procedure(), call.caller().name());

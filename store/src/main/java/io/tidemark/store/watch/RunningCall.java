@@ -4,6 +4,8 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
+import io.tidemark.store.os.ProcessorWait;
+import java.time.Duration;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,7 @@ public final class RunningCall {
   private final @Nullable Bytes requestId;
   private final Kind kind;
   private final Thread thread = Thread.currentThread();
+  private volatile ProcessorWait processorWait = ProcessorWait.NONE;
   private boolean isOver;
   private boolean wasInterrupted;
 
@@ -46,6 +49,15 @@ public final class RunningCall {
 
   public Kind kind() {
     return kind;
+  }
+
+  /** Leaves this wait out of the time that the run is charged. */
+  public void discount(ProcessorWait wait) {
+    processorWait = wait;
+  }
+
+  public boolean hasUsedUp(Duration limit, long elapsedNanos) {
+    return processorWait.exceeds(elapsedNanos, limit);
   }
 
   public long threadId() {

@@ -41,6 +41,7 @@ import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.flat.KeyAccess;
 import io.tidemark.store.txn.flat.RunHeader;
 import io.tidemark.store.txn.time.Reach;
+import io.tidemark.store.os.ProcessorWait;
 import io.tidemark.store.txn.time.ReadTimer;
 import io.tidemark.store.txn.time.SequencerTime;
 import io.tidemark.store.watch.CallMonitor;
@@ -116,6 +117,8 @@ final class TransactionContext implements StoredTransaction {
   private @Nullable NumberedCalls numberedCalls;
   private int depth;
   private int appended;
+
+  private ProcessorWait processorWait = ProcessorWait.NONE;
 
   /** What {@link #atEnd} was given. Few transactions have any. */
   private @Nullable List<LastStep> lastSteps;
@@ -683,9 +686,11 @@ final class TransactionContext implements StoredTransaction {
     onlyReads = procedure.isQuery();
     if (kind == RunningCall.Kind.QUERY) {
       readWriteSet.neverValidate();
+      processorWait = ProcessorWait.fromNow();
     }
     if (monitor != null) {
       var call = new RunningCall(procedure.name(), arguments, caller(), request.requestId(), kind);
+      call.discount(processorWait);
       monitor.begin(call);
       running = call;
     }
@@ -725,7 +730,7 @@ final class TransactionContext implements StoredTransaction {
   }
 
   void requireInTime(long elapsedNanos) {
-    if (elapsedNanos > options.timeLimit().toNanos()) {
+    if (processorWait.exceeds(elapsedNanos, options.timeLimit())) {
       throw reads.overdue(RunFailures.nameOf(request));
     }
   }

@@ -94,7 +94,6 @@ class RunningClockTest {
 
   /** It needs 20 ms, at the lowest priority, on a processor that another thread keeps busy. */
   @Test
-  @KnownIssue("a query is charged for the time in which it waits for a processor")
   void aQueryThatWaitsAsLongForAProcessorIsNotBlamed() throws Exception {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     var working = new CountDownLatch(1);
