@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether this member's disk, its processor and its host's store keep up with its log. */
 public final class Health {
+  /** One of the answers of {@link #slowPart}. */
+  public static final String ENGINE = "storage engine";
+
   /** A leader that has been slow for this share of the last seconds should hand over. */
   private static final double MOSTLY = 0.6;
 
@@ -47,7 +50,7 @@ public final class Health {
     String part =
         sinceLastStep > timing.slow()
             ? "processor"
-            : disk.behindFor(now) > timing.slow() ? "disk" : engineBehind ? "storage engine" : null;
+            : disk.behindFor(now) > timing.slow() ? "disk" : engineBehind ? ENGINE : null;
     double weight = (double) Math.min(sinceLastStep, timing.lease()) / timing.settle();
     slowShare += weight * ((part == null ? 0 : 1) - slowShare);
     slowPart = part == null ? slowPart : part;

@@ -205,6 +205,11 @@ public final class LeaderTransfer {
     if (slowPart == null || now < excusedUntil) {
       return false;
     }
+    // Every engine takes the same writes. If two fall behind, the cause is the load, and a follower
+    // that keeps up would no longer do so with a leader's work on top.
+    if (slowPart.equals(Health.ENGINE) && followers.all().stream().anyMatch(Progress::isSlow)) {
+      return false;
+    }
     followers.all().stream()
         .filter(follower -> !follower.isSlow() && isWorthAPause(follower, now))
         .filter(follower -> follower.contact().distance(now) < Contact.FAR)

@@ -4,6 +4,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxStatus;
+import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -109,6 +110,24 @@ class SlowLeaderTest {
 
     assertThat(s.term()).isEqualTo(term);
     assertThat(s.limitedBy(s.leader())).contains("its own disk");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLeaderWhoseEngineFallsBehindHandsOverUnlessAFollowersDoesToo(int slowFollowers) {
+    var s = new Scenario(Profile.reference(5).withWindow(new WindowLimits(1000, 1 << 30, 64)), 1);
+    s.run(ofSeconds(10));
+    Machine old = s.leader();
+    old.stallEngine(true);
+    s.allBut(old).subList(0, slowFollowers).forEach(machine -> machine.stallEngine(true));
+    for (int i = 0; i < 700; i++) {
+      s.write(old, s.clients.newMove().as(false, 0, Bank.Kind.PLAIN));
+    }
+
+    s.run(ofSeconds(5));
+
+    assertThat(s.leader().equals(old)).isEqualTo(slowFollowers > 0);
+    assertThat(s.limitedBy(old).contains("its own storage engine")).isEqualTo(slowFollowers > 0);
   }
 
   @Test
