@@ -25,6 +25,10 @@ public final class Network implements AutoCloseable {
 
   private final ClusterOptions options;
   private final LinkEmulator emulator;
+
+  /** It has its own thread, so that carrying an auditor's pages holds up no node's message. */
+  private final LinkEmulator clientEmulator;
+
   private final Map<String, String> regionOf = new TreeMap<>();
   private final Map<Direction, Link> peerLinks = new HashMap<>();
   private final Map<Route, Address> proxies = new HashMap<>();
@@ -34,6 +38,7 @@ public final class Network implements AutoCloseable {
     emulator =
         new LinkEmulator(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 2), options.seed);
+    clientEmulator = Boolean.getBoolean("SAME") ? emulator : new LinkEmulator(1, ~options.seed);
     machines.forEach(machine -> regionOf.put(machine.name(), machine.region()));
   }
 
@@ -79,6 +84,7 @@ public final class Network implements AutoCloseable {
   @Override
   public void close() {
     emulator.close();
+    clientEmulator.close();
   }
 
   /** What node {@code from} dials to reach {@code to}. */
@@ -86,7 +92,7 @@ public final class Network implements AutoCloseable {
     Address target = to.listen().peer();
     return from.equals(to.name()) || isDirect(from, to.name())
         ? target
-        : proxy(new Route(from, target), link(from, to.name()), link(to.name(), from));
+        : proxy(emulator, new Route(from, target), link(from, to.name()), link(to.name(), from));
   }
 
   /** What the clients of each other region dial to reach {@code to}. */
@@ -96,7 +102,7 @@ public final class Network implements AutoCloseable {
       if (!region.equals(to.region())) {
         Conditions usual = usual(region, to.region());
         var route = new Route(region, to.listen().client());
-        urls.put(region, proxy(route, new Link(usual), new Link(usual)).httpsUrl());
+        urls.put(region, proxy(clientEmulator, route, new Link(usual), new Link(usual)).httpsUrl());
       }
     }
     return urls;
@@ -106,10 +112,10 @@ public final class Network implements AutoCloseable {
     return options.directWithinRegions && region(from).equals(region(to));
   }
 
-  private Address proxy(Route route, Link out, Link back) {
+  private Address proxy(LinkEmulator on, Route route, Link out, Link back) {
     return proxies.computeIfAbsent(
         route,
-        _ -> Address.loopback(emulator.proxy(route.target().resolve(), out, back).getPort()));
+        _ -> Address.loopback(on.proxy(route.target().resolve(), out, back).getPort()));
   }
 
   private Link link(String from, String to) {
