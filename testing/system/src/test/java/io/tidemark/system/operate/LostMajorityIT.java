@@ -63,6 +63,30 @@ class LostMajorityIT {
   }
 
   @Test
+  void aPlannedRebootNeedsNoOperatorAndALoneSurvivorServesItsClient() throws IOException {
+    var shell = new Shell(folder);
+    try (LocalCluster cluster =
+        LocalCluster.options().voters(3).small().folder(folder.resolve("c")).start()) {
+      cluster.powerOff("west-1");
+      shell.ok("tidemark put --dir c notes k first");
+      Await.until(
+          "east-1 to miss west-1",
+          Duration.ofMinutes(1),
+          () -> cluster.nodes().status("east-1").orElseThrow().getFailuresSurvivable() == 0);
+
+      cluster.process("east-1").stop();
+      cluster.powerOff("east-1");
+      cluster.start(List.of("east-1"));
+      shell.eventually(READ, "first");
+
+      cluster.process("east-1").kill();
+      cluster.powerOff("central-1");
+      cluster.start(List.of("east-1"));
+      shell.eventually("tidemark get --dir c notes k --view committed --timeout 2", "first");
+    }
+  }
+
+  @Test
   void aNodeThatRebootsOntoACopyOfItsFolderDoesNotServeOnAsIfItLackedNothing() throws IOException {
     var shell = new Shell(folder);
     List<String> only = List.of("east-1");
