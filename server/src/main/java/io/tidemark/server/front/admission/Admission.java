@@ -69,6 +69,15 @@ public final class Admission implements MeterBinder, AutoCloseable {
     return writeBytes.used() > 0;
   }
 
+  /** Says what long reads are waiting for, if some have queued for a second. Otherwise empty. */
+  public String auditLimit() {
+    int late = auditors.queuedBehind(Duration.ofSeconds(1), System.nanoTime());
+    return late == 0
+        ? ""
+        : "audits: %d long reads wait for %s"
+            .formatted(late, auditors.waitsForDisk() ? "the disk" : "a processor");
+  }
+
   public IdentityBudget account(Principal principal) {
     return accounts.computeIfAbsent(principal, this::newAccount);
   }

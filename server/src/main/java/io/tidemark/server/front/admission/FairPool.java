@@ -3,6 +3,7 @@ package io.tidemark.server.front.admission;
 import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.server.thread.Workers;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,19 @@ public final class FairPool implements AutoCloseable {
 
   public synchronized int queued() {
     return queue.size();
+  }
+
+  /** How many items stand in lines whose first has waited for longer than this. */
+  synchronized int queuedBehind(Duration wait, long nowNanos) {
+    var late = new AtomicInteger();
+    queue.forEachLine(
+        (first, length) -> late.addAndGet(nowNanos - first.sinceNanos > wait.toNanos() ? length : 0));
+    return late.get();
+  }
+
+  /** Whether recent items spent most of their time waiting, and not computing. */
+  boolean waitsForDisk() {
+    return threads.mostlyWaits();
   }
 
   /** Drops what is queued, and waits briefly for what is running. */

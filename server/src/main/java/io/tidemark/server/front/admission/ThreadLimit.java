@@ -35,6 +35,10 @@ final class ThreadLimit {
     return current;
   }
 
+  synchronized boolean mostlyWaits() {
+    return recentNanos > 2 * recentComputingNanos;
+  }
+
   /** Runs an item, and learns from how it spent its time. */
   void run(Runnable item) {
     if (computing == most) {

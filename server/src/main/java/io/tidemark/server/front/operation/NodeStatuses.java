@@ -64,6 +64,7 @@ public final class NodeStatuses {
   private final RequestCounts tally;
   private final LongSupplier sentBytes;
   private final LongSupplier connections;
+  private final Supplier<String> auditLimit;
   private final boolean isVolumeEncrypted;
   private final List<String> warnings;
 
@@ -79,7 +80,9 @@ public final class NodeStatuses {
       Sources sources,
       RequestCounts tally,
       LongSupplier sentBytes,
-      LongSupplier connections) {
+      LongSupplier connections,
+      Supplier<String> auditLimit) {
+    this.auditLimit = auditLimit;
     this.config = config;
     this.sources = sources;
     this.tally = tally;
@@ -250,7 +253,7 @@ public final class NodeStatuses {
     Gate gate = gates.busiest();
     return gates.heldInAll() > BACKLOG
         ? "%s: %d writes wait because %s".formatted(gate.label(), gates.held(gate), gate.cause())
-        : "";
+        : auditLimit.get();
   }
 
   private static NodeStop stop(Stop stop) {

@@ -36,6 +36,24 @@ class FairPoolTest {
   }
 
   @Test
+  void onlyALineThatHasStoodForLongCountsAsALimit() throws Exception {
+    start(1);
+    var taken = new CountDownLatch(1);
+    var lane = pool.newLane();
+    lane.offer(
+        () -> {
+          taken.countDown();
+          block();
+        },
+        0);
+    taken.await();
+    IntStream.range(0, 3).forEach(_ -> lane.offer(() -> {}, 0));
+
+    assertThat(pool.queuedBehind(Duration.ofNanos(10), 10)).isZero();
+    assertThat(pool.queuedBehind(Duration.ofNanos(10), 11)).isEqualTo(3);
+  }
+
+  @Test
   void anIdentityWhoseWorkNeverEndsHoldsFewThreadsAndOthersGoOn() throws Exception {
     start(8);
     var stuck = new AtomicInteger();
