@@ -16,6 +16,7 @@ independent testers are given.
 | [The audit trail](audit-trail.md) | Every request of an administrator that is no read is recorded, first on the node's disk |
 | [Our own consensus core](own-consensus-core.md) | Raft without a library, because leases and rejoining need its insides |
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
+| [Planned reboots](planned-reboots.md) | A voter that is stopped during an outage names the peers that can confirm its next start |
 | [The log decides who counts](members-in-the-log.md) | Members are a log entry with generations, and what that does to the roll call |
 | [Lost disks](lost-disks.md) | A cluster whose disks are mostly lost waits, and is founded only once |
 | [The logbook](logbook.md) | A machine remembers what its data folder held, and so notices an old one after a reboot |

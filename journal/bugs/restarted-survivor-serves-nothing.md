@@ -9,7 +9,9 @@ Kind: crash or hang. State: partly fixed.
 **Fix.** The witness keeps the watermark, and a process that it confirms starts from there. Such a node gives final statuses at once, and serves any read that names a
 committed version with `at`. Those answers are the same on every node, so they cannot step back.
 
-**What remains.** A committed read that names no version is still refused. Serving it was tried: the known issue's test then passes, and
+A client that shows the head of its last reply is served at the node's watermark too, if the node holds that head: whatever the member showed to others, that client saw nothing later. `LostMajorityIT` does this with the command line.
+
+**What remains.** A committed read with no version and no head is still refused. Serving it was tried: the known issue's test then passes, and
 `aMachineThatReturnsAloneDoesNotStepBackFromWhatItsSpareServed` fails. A machine whose member has [run on a spare](moved-member-votes-with-its-old-disk.md) has
 a witness too, and with no peer in reach sees just what this survivor sees. It would answer from an old disk, which trades a wait for a wrong answer.
 

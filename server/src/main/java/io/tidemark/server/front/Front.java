@@ -106,7 +106,12 @@ public final class Front implements AutoCloseable {
             (origin, request) -> forwardedTo.join().handleForwarded(origin, request));
     statuses =
         new NodeStatuses(
-            parts.config(), parts.sources(), tally, parts.peers()::sentBytes, this::connections, admission::auditLimit);
+            parts.config(),
+            parts.sources(),
+            tally,
+            parts.peers()::sentBytes,
+            this::connections,
+            admission::auditLimit);
     acts = new AuditedRequests(parts.config().get(), parts.sources(), parts.attestor());
     operations =
         new Operations(

@@ -65,7 +65,8 @@ public final class FairPool implements AutoCloseable {
   synchronized int queuedBehind(Duration wait, long nowNanos) {
     var late = new AtomicInteger();
     queue.forEachLine(
-        (first, length) -> late.addAndGet(nowNanos - first.sinceNanos > wait.toNanos() ? length : 0));
+        (first, length) ->
+            late.addAndGet(nowNanos - first.sinceNanos > wait.toNanos() ? length : 0));
     return late.get();
   }
 

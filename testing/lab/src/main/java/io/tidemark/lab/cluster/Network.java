@@ -114,8 +114,7 @@ public final class Network implements AutoCloseable {
 
   private Address proxy(LinkEmulator on, Route route, Link out, Link back) {
     return proxies.computeIfAbsent(
-        route,
-        _ -> Address.loopback(on.proxy(route.target().resolve(), out, back).getPort()));
+        route, _ -> Address.loopback(on.proxy(route.target().resolve(), out, back).getPort()));
   }
 
   private Link link(String from, String to) {
