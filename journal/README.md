@@ -42,6 +42,7 @@ independent testers are given.
 | [A dense hot cache](dense-hot-cache.md) | Counters are made to fit in memory, since reading them in batches saves only a quarter |
 | [Cold audits](cold-audits.md) | Auditors get more threads while they wait for the disk, and read nothing twice |
 | [The whole state in pieces](whole-state-in-pieces.md) | Digests, backups and exports use several cores, and keep their formats |
+| [Index builds](index-builds.md) | Parts of a table are indexed side by side, and an idle leader plans nothing |
 | [Bytes shipped](bytes-shipped.md) | Absolute values under small keys, rather than whole records or patches |
 | [Lost races](lost-races.md) | The losers on one key run again together, with their keys reserved |
 | [The retry storm](retry-storm.md) | Losers wait in a line for each key, and a round looks only at the fronts of the lines |

@@ -1,7 +1,7 @@
 # Reading the whole state in pieces
 
 **Decided:** digests and backups cut the state by key into pieces, which several threads read ahead of the one that hashes. An export makes its JSON on all cores. No format or hash changes.
-**Still holds:** yes. Each is about twice as fast, where the aim was three times. Restores and index builds still use one thread.
+**Still holds:** yes. Each is about twice as fast, where the aim was three times. [Index builds](index-builds.md) have their own page.
 
 ## The problem
 

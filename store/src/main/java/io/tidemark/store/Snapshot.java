@@ -20,6 +20,7 @@ import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.FilteredRows;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.OverlayCursor;
@@ -393,6 +394,11 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   /** See {@link View#requestFloorMillis}. */
   public long requestFloorMillis() {
     return base.requestFloorMillis();
+  }
+
+  /** See {@link View#storedBytes}. */
+  public long storedBytes(StateSection section) {
+    return base.storedBytes(section);
   }
 
   @Override

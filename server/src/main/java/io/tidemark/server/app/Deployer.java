@@ -21,6 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import io.tidemark.store.app.Cutter;
+import io.tidemark.store.app.DueStep;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +32,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a node, while it leads, take the steps that {@link Upgrades} finds due, one at a time. If it
+ * Has a node, while it leads, take the steps that {@link Upgrades} finds due. If it
  * lacks a version that is needed, it hands over to a voter that has it. It has no thread and is
  * told the time, so the simulator runs it too.
  */
@@ -42,6 +45,11 @@ public final class Deployer {
 
   private static final long HANDOVER_GAP_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private static final String STORING = "storing";
+
+  /** A step can only fall due when one of these changes, as every cause writes a setting. */
+  private record Basis(long term, long settingsSince, Census census) {}
+
   private record Heard(HeldVersions holdings, long nanos) {}
 
   private final String self;
@@ -52,7 +60,8 @@ public final class Deployer {
   private final Runnable onStepDone;
   private final long startNanos;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
-  private volatile boolean inFlight;
+  private final Set<String> inFlight = ConcurrentHashMap.newKeySet();
+  private @Nullable Basis idleOn;
   private long nextHandoverNanos;
 
   /** {@code onStepDone} is called on any thread, and should bring the next check forward. */
@@ -101,8 +110,7 @@ public final class Deployer {
       List<String> voters, Function<Snapshot, @Nullable Operation> storing, long nowNanos) {
     ReplicaStatus replicaStatus = replica.replicaStatus();
     // Only a leader in office is sure to have applied every earlier step.
-    if (inFlight
-        || !replicaStatus.leading()
+    if (!replicaStatus.leading()
         || replicaStatus.committed().term() != replicaStatus.term()) {
       return;
     }
@@ -110,17 +118,39 @@ public final class Deployer {
     if (census.applications().isEmpty() && catalogs.isBare()) {
       return;
     }
-    Operation step;
+    // Copied first, so that the head has the effect of every step that is not among them.
+    Set<String> running = Set.copyOf(inFlight);
+    List<DueStep> due;
     try (Snapshot head = store.snapshot()) {
-      Operation stores = storing.apply(head);
-      step = stores != null ? stores : upgrades.nextStep(head, census);
+      Operation stores = running.isEmpty() ? storing.apply(head) : null;
+      if (stores != null) {
+        take(new DueStep(STORING, stores));
+      }
+      if (stores != null || running.contains(STORING)) {
+        return;
+      }
+      due = dueSteps(head, new Basis(replicaStatus.term(), head.settingsSince(), census));
     }
-    if (step != null) {
-      inFlight = true;
-      replica.submit(List.of(new Step(Request.of(new Principal(self, Role.NODE), step))));
-    } else if (nowNanos - nextHandoverNanos >= 0) {
+    due.stream().filter(step -> !running.contains(step.name())).forEach(this::take);
+    if (due.isEmpty() && running.isEmpty() && nowNanos - nextHandoverNanos >= 0) {
       handOverIfLacking(fresh(voters, nowNanos), nowNanos);
     }
+  }
+
+  /** Planning scans tables, and each scan looks at every write in the window. */
+  private List<DueStep> dueSteps(Snapshot head, Basis basis) {
+    if (basis.equals(idleOn)) {
+      return List.of();
+    }
+    List<DueStep> due = upgrades.dueSteps(head, basis.census(), Cutter.bySize(head));
+    idleOn = due.isEmpty() ? basis : null;
+    return due;
+  }
+
+  private void take(DueStep step) {
+    inFlight.add(step.name());
+    var request = Request.of(new Principal(self, Role.NODE), step.operation());
+    replica.submit(List.of(new Step(step.name(), request)));
   }
 
   private SortedMap<String, HeldVersions> fresh(List<String> voters, long nowNanos) {
@@ -167,10 +197,12 @@ public final class Deployer {
 
   /** The next step may follow as soon as this one has its ID, as both are undone together. */
   private final class Step implements Write {
+    private final String name;
     private final Request request;
     private boolean isOver;
 
-    Step(Request request) {
+    Step(String name, Request request) {
+      this.name = name;
       this.request = request;
     }
 
@@ -209,7 +241,7 @@ public final class Deployer {
     private synchronized void end() {
       if (!isOver) {
         isOver = true;
-        inFlight = false;
+        inFlight.remove(name);
       }
     }
   }

@@ -16,6 +16,8 @@ import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
+import io.tidemark.api.Limits;
+import io.tidemark.api.procedure.Reader;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * <p>If the table has a build of the index already, it is <em>checked</em>: every row must have its
  * entry, and every entry its row. Otherwise a new build is <em>filled</em>. Rows that are written
  * meanwhile are their writers' business, as {@link StoredTable.Upcoming} describes.
+ *
+ * <p>Each pass is first cut by key into <em>parts</em>. Every part has a note of its own, so the
+ * pages of different parts do not conflict.
  */
 record IndexBuild(String application, Table table, IndexSpace entries) {
   /** Progress and objections, under keys that start with the application's name and a slash. */
@@ -44,12 +49,18 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
     DONE
   }
 
-  /** The page that is next: of this pass, from above this key. */
+  /**
+   * The pass under way, which is done up to this key. Only a leader of release 0.2.0 moves the key;
+   * it knows no parts, and so does their work again.
+   */
   record Progress(Pass pass, @Nullable Bytes after) {
     KeyRange rest() {
       return after == null ? KeyRange.ALL : KeyRange.ALL.after(after);
     }
   }
+
+  /** What is left of a part: the keys from one, and below the other if there is one. */
+  record Rest(Bytes from, @Nullable Bytes to) {}
 
   /** The extractor threw. It names the row, and none of its value. */
   static final class BadRow extends Exception {
@@ -95,23 +106,74 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
   }
 
   /** Whether a page or a writer has found that this build cannot serve. */
-  boolean hasObjection(StoredTransaction tx) {
+  boolean hasObjection(Reader tx) {
     return tx.get(NOTES, noteKey("objection")) != null;
   }
 
-  boolean isDone(StoredTransaction tx) {
+  boolean isDone(Reader tx) {
     return progress(tx).pass() == Pass.DONE;
   }
 
-  void doPage(StoredTransaction tx) throws BadRow {
-    Progress at = progress(tx);
-    Progress next = at.pass() == Pass.ROWS ? rowsPage(tx, at) : entriesPage(tx, at);
-    tx.put(NOTES, noteKey("progress"), Json.write(next));
+  /** Whether the pass under way has been cut into parts. */
+  boolean isCut(Reader state) {
+    return state.get(NOTES, noteKey("cut/" + progress(state).pass())) != null;
   }
 
-  private Progress rowsPage(StoredTransaction tx, Progress at) throws BadRow {
+  /** What the pass under way walks through. */
+  Space walked(Reader state) {
+    return progress(state).pass() == Pass.ROWS ? Space.of(table) : entries.space();
+  }
+
+  /** Notes parts that together cover the rest of the pass, whatever the cuts are. */
+  void cut(StoredTransaction tx, List<Bytes> cuts) {
+    Progress at = progress(tx);
+    Bytes from = at.rest().from();
+    int number = 0;
+    for (Bytes to : cuts) {
+      if (to.compareTo(from) > 0 && to.length() <= Limits.KEY_BYTES) {
+        tx.put(NOTES, partKey(at.pass(), number++), Json.write(new Rest(from, to)));
+        from = to;
+      }
+    }
+    tx.put(NOTES, partKey(at.pass(), number), Json.write(new Rest(from, null)));
+    tx.put(NOTES, noteKey("cut/" + at.pass()), Bytes.EMPTY);
+  }
+
+  /** The notes' keys of the first parts of the pass that are not finished. */
+  List<Bytes> openParts(Reader state, int most) {
+    KeyRange parts = KeyRange.prefix(partPrefix(progress(state).pass()));
+    return state.scan(NOTES, parts, most).stream().map(Row::key).toList();
+  }
+
+  /** Goes on to the next pass, if every part of this one is finished. */
+  void endPassIfFinished(StoredTransaction tx) {
+    if (isCut(tx) && openParts(tx, 1).isEmpty()) {
+      Pass next = progress(tx).pass() == Pass.ROWS && isExisting(tx) ? Pass.ENTRIES : Pass.DONE;
+      tx.put(NOTES, noteKey("progress"), Json.write(new Progress(next, null)));
+    }
+  }
+
+  /** Does a part's next page, unless that part or its pass is over. */
+  void doPage(StoredTransaction tx, Bytes part) throws BadRow {
+    Pass pass = progress(tx).pass();
+    Bytes note = tx.get(NOTES, part);
+    if (note == null || !part.startsWith(partPrefix(pass))) {
+      return;
+    }
+    Rest rest = Json.readStored(note, Rest.class);
+    var range = new KeyRange(rest.from(), rest.to());
+    Bytes last = pass == Pass.ROWS ? rowsPage(tx, range) : entriesPage(tx, range);
+    if (last == null) {
+      tx.delete(NOTES, part);
+    } else {
+      tx.put(NOTES, part, Json.write(new Rest(last.successor(), rest.to())));
+    }
+  }
+
+  /** Returns the page's last key, or null if the range is empty. */
+  private @Nullable Bytes rowsPage(StoredTransaction tx, KeyRange range) throws BadRow {
     boolean existing = isExisting(tx);
-    List<Row> rows = new StoredTable(table).scan(tx.stored(), at.rest(), PAGE_ROWS, PAGE_BYTES);
+    List<Row> rows = new StoredTable(table).scan(tx.stored(), range, PAGE_ROWS, PAGE_BYTES);
     for (Row row : rows) {
       StoredKey entry = entryOf(row.key(), row.value().array());
       if (entry != null && !existing) {
@@ -120,16 +182,14 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
         object(tx);
       }
     }
-    return rows.isEmpty()
-        ? new Progress(existing ? Pass.ENTRIES : Pass.DONE, null)
-        : new Progress(Pass.ROWS, rows.getLast().key());
+    return rows.isEmpty() ? null : rows.getLast().key();
   }
 
-  private Progress entriesPage(StoredTransaction tx, Progress at) throws BadRow {
+  private @Nullable Bytes entriesPage(StoredTransaction tx, KeyRange range) throws BadRow {
     StoredTable stored = new StoredTable(table);
     byte[] last = null;
     long bytes = 0;
-    try (Cursor cursor = tx.stored().cursor(Span.of(entries.space(), at.rest()))) {
+    try (Cursor cursor = tx.stored().cursor(Span.of(entries.space(), range))) {
       for (int count = 0; count < PAGE_ROWS && bytes < PAGE_BYTES && cursor.next(); count++) {
         last = cursor.key();
         Bytes key = IndexSpace.decode(last).rowKey();
@@ -140,9 +200,7 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
         }
       }
     }
-    return last == null
-        ? new Progress(Pass.DONE, null)
-        : new Progress(Pass.ENTRIES, Space.userKey(last));
+    return last == null ? null : Space.userKey(last);
   }
 
   private @Nullable StoredKey entryOf(Bytes key, byte[] value) throws BadRow {
@@ -160,9 +218,17 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
     tx.put(NOTES, noteKey("objection"), Bytes.EMPTY);
   }
 
-  private Progress progress(StoredTransaction tx) {
+  private Progress progress(Reader tx) {
     Bytes row = tx.get(NOTES, noteKey("progress"));
     return row == null ? new Progress(Pass.ROWS, null) : Json.readStored(row, Progress.class);
+  }
+
+  private Bytes partPrefix(Pass pass) {
+    return noteKey("part/" + pass + "/");
+  }
+
+  private Bytes partKey(Pass pass, int number) {
+    return partPrefix(pass).concat(Bytes.utf8(Integer.toString(number)));
   }
 
   private Bytes noteKey(String kind) {

@@ -67,8 +67,8 @@ public record TableDrop(boolean wasPlain, @Nullable Bytes after, long deleted) {
     if (declared == null) {
       var closed = new Declaration(table.layout(), new TreeMap<>());
       tx.set(new StoredTable(Declaration.TABLE).key(key), closed.encode().array());
-      Deployment.beginEpoch(tx);
     }
+    Deployment.beginEpoch(tx); // That also has the leader look for work.
   }
 
   private static Table requireUnused(

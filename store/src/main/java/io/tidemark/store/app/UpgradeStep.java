@@ -45,7 +45,7 @@ record UpgradeStep(
     now.withRefusal(new Deployment.Refusal(next().version(), reason)).store(application, tx);
   }
 
-  /** Takes the upgrade under way one step further. */
+  /** Takes the upgrade under way one step further, unless a pass has pages left. */
   void advance(ApplicationVersion code) {
     if (next().builds() == null) {
       ifSuitable(code, () -> chooseBuilds(code));
@@ -57,7 +57,7 @@ record UpgradeStep(
         return;
       }
       if (!build.isDone(tx)) {
-        doPage(build);
+        build.endPassIfFinished(tx);
         return;
       }
     }
@@ -87,9 +87,9 @@ record UpgradeStep(
     now.withNext(new Upgrade(next().version(), builds)).store(application, tx);
   }
 
-  private void doPage(IndexBuild build) {
+  void doPage(IndexBuild build, Bytes part) {
     try {
-      build.doPage(tx);
+      build.doPage(tx, part);
     } catch (IndexBuild.BadRow e) {
       LOG.warn("Application {} cannot be upgraded", application, e);
       refuse(String.valueOf(e.getMessage()));

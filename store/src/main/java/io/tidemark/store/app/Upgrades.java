@@ -6,7 +6,9 @@ import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.StoredTransaction;
 import java.util.List;
+import io.tidemark.api.Json;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Consumer;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * steps delete dropped tables and unused indexes.
  */
 public final class Upgrades {
+  /** Enough to keep all executors at work. Members' writes still get their turns on them. */
+  private static final int PAGES_AT_ONCE = 12;
+
   private final DeployedCatalogs catalogs;
   private final boolean adoptsPlainTables;
 
@@ -34,17 +39,35 @@ public final class Upgrades {
 
   /** A transaction that takes one step, or null if there is none that this node can take. */
   public @Nullable Operation nextStep(Reader state, Census census) {
-    if (plan(state, census) == null) {
-      return null;
+    List<DueStep> due = dueSteps(state, census, Cutter.NOWHERE);
+    return due.isEmpty() ? null : due.getFirst().operation();
+  }
+
+  /** The steps that this node can take now. Any of them may be taken late, twice or never. */
+  public List<DueStep> dueSteps(Reader state, Census census, Cutter cutter) {
+    Consumer<StoredTransaction> planned = plan(state, census);
+    if (planned == null) {
+      return List.of();
+    }
+    List<DueStep> ofPass =
+        planned instanceof Advance advance ? advance.stepsOfPass(state, cutter) : List.of();
+    if (!ofPass.isEmpty()) {
+      return ofPass;
     }
     // The state may have moved on by the time that it runs, so it decides again.
-    return new Operation.Inline(
-        tx -> {
-          Consumer<StoredTransaction> step = plan(tx, census);
-          if (step != null) {
-            step.accept((StoredTransaction) tx);
-          }
-        });
+    return List.of(
+        step(
+            "next",
+            tx -> {
+              Consumer<StoredTransaction> step = plan(tx, census);
+              if (step != null) {
+                step.accept(tx);
+              }
+            }));
+  }
+
+  private static DueStep step(String name, Consumer<StoredTransaction> body) {
+    return new DueStep(name, new Operation.Inline(tx -> body.accept((StoredTransaction) tx)));
   }
 
   /** Asks for a version again, as {@link Activation} does for an operator. */
@@ -103,7 +126,7 @@ public final class Upgrades {
         return TableDrop::deletePage; // The version must not meet half of the old rows.
       }
       if (code != null) {
-        return tx -> upgrade(name, each.getValue(), tx).advance(code);
+        return new Advance(name, each.getValue(), code);
       }
       if (next != null && census.isSettled() && !census.anyHolds(name, next.version())) {
         return tx -> upgrade(name, each.getValue(), tx).refuse("no running voter holds it");
@@ -129,5 +152,71 @@ public final class Upgrades {
 
   private UpgradeStep upgrade(String name, Deployment now, StoredTransaction tx) {
     return new UpgradeStep(name, now, tx, new Suitability(catalogs.builtIn(), adoptsPlainTables));
+  }
+
+  /** The way on for an upgrade whose code this node holds. */
+  private final class Advance implements Consumer<StoredTransaction> {
+    private final String application;
+    private final Deployment planned;
+    private final ApplicationVersion code;
+
+    Advance(String application, Deployment planned, ApplicationVersion code) {
+      this.application = application;
+      this.planned = planned;
+      this.code = code;
+    }
+
+    @Override
+    public void accept(StoredTransaction tx) {
+      upgrade(application, planned, tx).advance(code);
+    }
+
+    /** The cut or the pages that the first unfinished index waits for, if it waits for any. */
+    List<DueStep> stepsOfPass(Reader state, Cutter cutter) {
+      Deployment.Upgrade next = Objects.requireNonNull(planned.next());
+      if (next.builds() == null) {
+        return List.of();
+      }
+      for (IndexBuild build : IndexBuild.allOf(application, code, next)) {
+        if (build.hasObjection(state)) {
+          break;
+        }
+        if (!build.isDone(state)) {
+          return build.isCut(state) ? pages(build, state) : List.of(cut(build, state, cutter));
+        }
+      }
+      return List.of();
+    }
+
+    private DueStep cut(IndexBuild build, Reader state, Cutter cutter) {
+      List<Bytes> cuts = cutter.cut(build.walked(state));
+      return whileUnchanged(
+          "cut",
+          tx -> {
+            if (!build.isDone(tx) && !build.isCut(tx)) {
+              build.cut(tx, cuts);
+            }
+          });
+    }
+
+    private List<DueStep> pages(IndexBuild build, Reader state) {
+      return build.openParts(state, PAGES_AT_ONCE).stream()
+          .map(
+              part ->
+                  whileUnchanged(
+                      part.asUtf8(), tx -> upgrade(application, planned, tx).doPage(build, part)))
+          .toList();
+    }
+
+    private DueStep whileUnchanged(String name, Consumer<StoredTransaction> body) {
+      return step(
+          name,
+          tx -> {
+            Bytes row = tx.get(Deployment.TABLE, Bytes.utf8(application));
+            if (row != null && Json.readStored(row, Deployment.class).equals(planned)) {
+              body.accept(tx);
+            }
+          });
+    }
   }
 }

@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.function.ToLongFunction;
 
 /** Finds where to cut a section without reading it, from estimates of what its parts hold. */
-final class SplitKeys {
+public final class SplitKeys {
   /** Enough to get past a common prefix of 128 bytes. A poor cut only costs speed. */
   private static final int MOST_HALVINGS = 1024;
 
@@ -16,7 +16,7 @@ final class SplitKeys {
    * A key after the section's start, below which the estimate is about {@code wanted}; or the
    * section's end, if all of it has little more than that.
    */
-  static byte[] find(StateSection section, long wanted, ToLongFunction<StateSection> estimate) {
+  public static byte[] find(StateSection section, long wanted, ToLongFunction<StateSection> estimate) {
     ToLongFunction<byte[]> below = key -> estimate.applyAsLong(section.endingBefore(key));
     if (below.applyAsLong(section.to()) <= wanted * 3 / 2) {
       return section.to();

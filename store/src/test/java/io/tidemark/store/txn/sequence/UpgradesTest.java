@@ -48,6 +48,8 @@ import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import io.tidemark.store.app.Cutter;
+import io.tidemark.store.app.DueStep;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
@@ -138,6 +140,20 @@ class UpgradesTest {
     }
   }
 
+  private List<DueStep> dueSteps(Cutter cutter) {
+    try (Snapshot head = leader.store.snapshot()) {
+      return upgrades.dueSteps(head, census, cutter);
+    }
+  }
+
+  /** The cuts are in no order, and may be equal or beyond every key. */
+  private Operation anyDueStep(Random random) {
+    int below = random.nextBoolean() ? GROUPS : 1400;
+    List<Bytes> cuts = random.longs(random.nextInt(4), 0, below).mapToObj(Bytes::ofLong).toList();
+    List<DueStep> due = dueSteps(_ -> cuts);
+    return due.get(random.nextInt(due.size())).operation();
+  }
+
   private void settle() {
     for (Operation step = nextStep(); step != null; step = nextStep()) {
       assertThat(leader.execute(step).outcome).isInstanceOf(Outcome.Applied.class);
@@ -207,7 +223,7 @@ class UpgradesTest {
       if (choice < 2) {
         census = listing(choices.get(random.nextInt(choices.size())));
       } else if (choice < 45 && nextStep() != null) {
-        running.add(leader.prepare(nextStep()));
+        running.add(leader.prepare(anyDueStep(random)));
       } else if (choice < 90) {
         long value = random.nextInt(20) == 0 ? 999 : random.nextInt(-100, 900);
         running.add(leader.prepare(Leader.call("put", new Put(random.nextInt(1300), value))));
@@ -269,6 +285,28 @@ class UpgradesTest {
       assertThat(head.get(ROWS, Bytes.ofLong(1))).isEqualTo(Bytes.ofLong(3));
       assertIndexIsRight(head);
       assertThat(oldEntries.next()).isFalse();
+    }
+  }
+
+  @Test
+  void thePagesOfAnIndexsPartsRunSideBySideWithNoRerunAndMissNoRow() {
+    list(bare);
+    LongStream.range(0, 1800).forEach(key -> put(key, key));
+    census = listing(changed);
+    Cutter inThree = _ -> List.of(Bytes.ofLong(600), Bytes.ofLong(1200));
+
+    int mostAtOnce = 0;
+    for (var due = dueSteps(inThree); !due.isEmpty(); due = dueSteps(inThree)) {
+      var runs = due.stream().map(step -> leader.prepare(step.operation())).toList();
+      runs.forEach(leader::submit);
+      assertThat(runs).allMatch(run -> run.token().outcome instanceof Outcome.Applied);
+      mostAtOnce = Math.max(mostAtOnce, runs.size());
+    }
+
+    assertThat(mostAtOnce).isEqualTo(3);
+    assertThat(deployment().active()).isEqualTo(changed);
+    try (Snapshot head = leader.store.snapshot()) {
+      assertIndexIsRight(head);
     }
   }
 
