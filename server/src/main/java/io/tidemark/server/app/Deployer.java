@@ -10,8 +10,10 @@ import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.Census;
+import io.tidemark.store.app.Cutter;
 import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.app.Deployment;
+import io.tidemark.store.app.DueStep;
 import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Upgrades;
 import io.tidemark.store.txn.Operation;
@@ -22,8 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.tidemark.store.app.Cutter;
-import io.tidemark.store.app.DueStep;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -32,9 +32,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a node, while it leads, take the steps that {@link Upgrades} finds due. If it
- * lacks a version that is needed, it hands over to a voter that has it. It has no thread and is
- * told the time, so the simulator runs it too.
+ * Has a node, while it leads, take the steps that {@link Upgrades} finds due. If it lacks a version
+ * that is needed, it hands over to a voter that has it. It has no thread and is told the time, so
+ * the simulator runs it too.
  */
 public final class Deployer {
   /** How often a node tells the others what it holds, and calls {@link #check}. */
@@ -110,8 +110,7 @@ public final class Deployer {
       List<String> voters, Function<Snapshot, @Nullable Operation> storing, long nowNanos) {
     ReplicaStatus replicaStatus = replica.replicaStatus();
     // Only a leader in office is sure to have applied every earlier step.
-    if (!replicaStatus.leading()
-        || replicaStatus.committed().term() != replicaStatus.term()) {
+    if (!replicaStatus.leading() || replicaStatus.committed().term() != replicaStatus.term()) {
       return;
     }
     Census census = census(voters, nowNanos);

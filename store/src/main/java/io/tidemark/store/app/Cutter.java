@@ -13,7 +13,9 @@ import java.util.List;
 public interface Cutter {
   Cutter NOWHERE = _ -> List.of();
 
-  /** Several times as many as run at once, so that a large one is not left to run alone for long. */
+  /**
+   * Several times as many as run at once, so that a large one is not left to run alone for long.
+   */
   int PARTS = 36;
 
   /** A smaller part is over in a few pages. */

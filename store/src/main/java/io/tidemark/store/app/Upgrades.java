@@ -1,12 +1,12 @@
 package io.tidemark.store.app;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.StoredTransaction;
 import java.util.List;
-import io.tidemark.api.Json;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;

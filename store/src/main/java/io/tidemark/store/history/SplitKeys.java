@@ -16,7 +16,8 @@ public final class SplitKeys {
    * A key after the section's start, below which the estimate is about {@code wanted}; or the
    * section's end, if all of it has little more than that.
    */
-  public static byte[] find(StateSection section, long wanted, ToLongFunction<StateSection> estimate) {
+  public static byte[] find(
+      StateSection section, long wanted, ToLongFunction<StateSection> estimate) {
     ToLongFunction<byte[]> below = key -> estimate.applyAsLong(section.endingBefore(key));
     if (below.applyAsLong(section.to()) <= wanted * 3 / 2) {
       return section.to();

@@ -37,7 +37,9 @@ final class Scenario {
   }
 
   Scenario(Profile profile, long seed) {
-    world = new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
+    // A story should hold on any seed. To try others, run the tests with -Dshift=1, 2 and so on.
+    long shifted = seed + 1_000_000 * Long.getLong("shift", 0);
+    world = new World(shifted, Boolean.getBoolean("trace") ? System.out::println : null);
     cluster = new Cluster(world, profile);
     network = cluster.network();
     clients = new Clients(cluster);
