@@ -26,6 +26,9 @@ public interface Environment extends Executor {
   /** Tells how long a write took. While slow writes stream, the loop may gather its events. */
   default void writeAnswered(long waitNanos) {}
 
+  /** Tells the loop that a call other than a write is under way. */
+  default void readSent() {}
+
   /** Runs the task after a delay, unless the returned action is run first. */
   @CanIgnoreReturnValue
   Runnable schedule(Runnable task, long delayNanos);

@@ -245,6 +245,9 @@ final class Link implements Environment.Listener {
     if (operation.showsHeadsFirst()) {
       exchange().heads.show();
     }
+    if (!operation.isWrite()) {
+      environment.readSent();
+    }
     expect(operation);
     operation.tag = exchange().add(operation, alarm.now());
     operation.openAttempts++;

@@ -29,6 +29,11 @@ record NetworkEnvironment(LoopPool pool, PooledLoop loop, SslContext tls, Random
   }
 
   @Override
+  public void readSent() {
+    pool.readSent();
+  }
+
+  @Override
   public void writeAnswered(long waitNanos) {
     pool.writeAnswered(waitNanos);
   }

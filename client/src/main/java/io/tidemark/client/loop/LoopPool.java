@@ -94,6 +94,11 @@ public final class LoopPool implements AutoCloseable {
     pacing.writeAnswered(waitNanos);
   }
 
+  /** Tells the pool that a read is under way, so that it does not rest. */
+  public void readSent() {
+    pacing.readSent();
+  }
+
   /** Closes the sockets that are still open, and ends the threads a moment later. */
   @Override
   public synchronized void close() {

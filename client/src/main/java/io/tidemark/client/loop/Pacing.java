@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * Decides whether a pool may rest between its polls. Waking a thread costs more than the message
  * that it wakes for, and a resting thread is woken by nobody. A rest pays only while writes stream,
- * and goes unnoticed only if they take far longer than it does.
+ * and goes unnoticed only if they take far longer than it does. A read would notice it.
  */
 final class Pacing {
   /** The least time between two polls while writes stream. See journal/client-threads.md. */
@@ -20,6 +20,7 @@ final class Pacing {
   private final LongAdder slowWrites = new LongAdder();
   private long countedAtNanos;
   private boolean streaming;
+  private volatile boolean hasRead;
 
   /** Any thread may call this. */
   void writeAnswered(long waitNanos) {
@@ -28,10 +29,17 @@ final class Pacing {
     }
   }
 
+  /** Any thread may call this. */
+  void readSent() {
+    hasRead = true;
+  }
+
   /** One thread at a time may ask. */
   boolean isStreaming(long nowNanos) {
     if (nowNanos - countedAtNanos >= PERIOD_NANOS) {
       streaming = slowWrites.sumThenReset() * STREAMING_GAP_NANOS >= nowNanos - countedAtNanos;
+      streaming &= !hasRead;
+      hasRead = false;
       countedAtNanos = nowNanos;
     }
     return streaming;

@@ -100,6 +100,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
       pong = message.getPing();
       announceLeadership();
     }
+    boolean wasIdle = !flushScheduled;
     unanswered += message.getRequestsCount();
     for (int i = 0; i < message.getRequestsCount(); i++) {
       Request request = message.getRequests(i);
@@ -115,6 +116,9 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
       resting = true;
       sessions.gates().addWait(Gate.PACING, restNanos);
       var _ = mailbox().postLater(this::endRest, restNanos);
+    }
+    if (wasIdle && !closed && !outbox.isEmpty()) {
+      send(); // A read that was answered on the spot need not wait for the other connections.
     }
   }
 
@@ -289,16 +293,20 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     if (closed) {
       return;
     }
-    if (hasOutput() && stream.isReady()) {
-      ServerMessage message = nextMessage();
-      sendingBytes = message.getSerializedSize();
-      stream.send(message);
-    }
+    send();
     if (clientDone && unanswered == 0 && !hasOutput()) {
       close();
       stream.complete();
     }
     stream.readMore();
+  }
+
+  private void send() {
+    if (hasOutput() && stream.isReady()) {
+      ServerMessage message = nextMessage();
+      sendingBytes = message.getSerializedSize();
+      stream.send(message);
+    }
   }
 
   private ServerMessage nextMessage() {

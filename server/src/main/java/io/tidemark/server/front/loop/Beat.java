@@ -20,11 +20,13 @@ public final class Beat {
 
   private static final int LEAST_WRITES_PER_PERIOD = 2;
   private static final int LEAST_REST_PERCENT = 10;
+  private static final int LEAST_READ_PERCENT = 2;
 
   private final LongSupplier writes;
   private final LongSupplier requests;
   private final LongSupplier allowedNanos;
   private long periodNanos;
+  private boolean hasReads;
   private long reviewedNanos;
   private long retryNanos;
   private long restedNanos;
@@ -47,12 +49,17 @@ public final class Beat {
     retryNanos = nowNanos;
   }
 
-  /** The interval at which to read the connections, or zero if there is no beat now. */
+  /** The interval at which to submit the writes, or zero if there is no beat now. */
   long periodNanos(long nowNanos) {
     if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
       review(nowNanos);
     }
     return periodNanos;
+  }
+
+  /** The longest time between two readings of the sockets. Reads halve it, as they wait for it. */
+  long pollNanos() {
+    return hasReads ? periodNanos / 2 : periodNanos;
   }
 
   /** Notes time for which the thread had nothing to do. */
@@ -72,6 +79,7 @@ public final class Beat {
         newWrites * allowed >= LEAST_WRITES_PER_PERIOD * elapsedNanos
             && 2 * newWrites >= newRequests;
     periodNanos = streams && nowNanos - retryNanos >= 0 ? allowed : 0;
+    hasReads = (newRequests - newWrites) * 100 >= newRequests * LEAST_READ_PERCENT;
     writesBefore += newWrites;
     requestsBefore += newRequests;
     reviewedNanos = nowNanos;

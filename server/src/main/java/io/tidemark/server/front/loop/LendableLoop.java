@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * An event loop that another thread can borrow. Its own thread gives it up between two turns, and
  * sleeps until it is given back. Meanwhile the borrower counts as being in the loop.
  */
-final class LendableLoop extends SingleThreadIoEventLoop {
+final class LendableLoop extends SingleThreadIoEventLoop implements Gatherer {
   /** Keeps a flood of tasks on one loop from starving the others. */
   private static final long TASKS_NANOS = 1_000_000;
 
@@ -58,6 +58,11 @@ final class LendableLoop extends SingleThreadIoEventLoop {
 
   void runTasks() {
     var _ = runAllTasks(TASKS_NANOS);
+  }
+
+  @Override
+  public boolean gather(Runnable task) {
+    return group.gather(() -> safeExecute(task));
   }
 
   @Override

@@ -9,7 +9,9 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.tidemark.store.os.Scheduler;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The event loops of the client port. While there is a {@link Beat}, the first loop's thread
- * borrows the others. It then reads their sockets at least once in each period, and is woken in
- * between only for tasks, such as replies. So a request waits for the beat, and its reply does not.
+ * borrows the others. It then reads their sockets at intervals, and is woken in between only for
+ * tasks, such as replies. A read is answered as soon as it is read, and writes wait for the beat.
  */
 public final class Loops extends MultiThreadIoEventLoopGroup {
   /** Enough for a node whose clients send every request in a call of its own. */
@@ -40,7 +42,9 @@ public final class Loops extends MultiThreadIoEventLoopGroup {
   // The first loop's thread owns these.
   private boolean borrowing;
   private long polledNanos;
-  private long earliestPollNanos = System.nanoTime();
+  private long beatNanos;
+  private long earliestBeatNanos = System.nanoTime();
+  private final Queue<Runnable> gathered = new ArrayDeque<>();
 
   /** {@code onBeat} is told whenever the beat begins or ends. */
   public Loops(int count, Beat beat, Consumer<Boolean> onBeat) {
@@ -70,6 +74,11 @@ public final class Loops extends MultiThreadIoEventLoopGroup {
     }
   }
 
+  /** Keeps a task for the next beat. Returns false if the calling thread keeps no beat. */
+  boolean gather(Runnable task) {
+    return first.inEventLoop() && borrowing && gathered.add(task);
+  }
+
   /** Does one turn of all loops, or returns false if the calling loop is to do just its own. */
   boolean turnOnTheBeat(LendableLoop caller) {
     if (!caller.equals(first)) {
@@ -93,25 +102,34 @@ public final class Loops extends MultiThreadIoEventLoopGroup {
   private void setBorrowing(boolean borrows) {
     if (borrowing != borrows) {
       borrowing = borrows;
+      runGathered();
       all.subList(1, all.size()).forEach(borrows ? LendableLoop::borrow : LendableLoop::giveBack);
       polledNanos = System.nanoTime();
+      beatNanos = polledNanos;
       onBeat.accept(borrows);
     }
   }
 
   /**
-   * A wake-up for replies serves for reading too. Each reading makes a proposal, so over time there
-   * are no more than three in two periods.
+   * A wake-up for replies serves for reading too, and for the beat if that is nearly due. So the
+   * beat falls in step with the leader's watermarks.
    */
   private void turn(long periodNanos) {
-    restUntil(polledNanos + periodNanos);
+    restUntil(Math.min(polledNanos + beat.pollNanos(), beatNanos + periodNanos));
     forEachHeld(LendableLoop::runTasks);
-    long nowNanos = System.nanoTime();
-    if (nowNanos - earliestPollNanos >= 0) {
-      earliestPollNanos += Math.max(periodNanos * 2 / 3, nowNanos - earliestPollNanos);
-      polledNanos = nowNanos;
-      forEachHeld(LendableLoop::pollSockets);
-      forEachHeld(LendableLoop::runTasks);
+    polledNanos = System.nanoTime();
+    forEachHeld(LendableLoop::pollSockets);
+    if (polledNanos - earliestBeatNanos >= 0) {
+      earliestBeatNanos = polledNanos + periodNanos * 2 / 3;
+      beatNanos = polledNanos;
+      runGathered();
+    }
+    forEachHeld(LendableLoop::runTasks);
+  }
+
+  private void runGathered() {
+    for (Runnable task = gathered.poll(); task != null; task = gathered.poll()) {
+      task.run();
     }
   }
 

@@ -4,6 +4,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.loop.Gatherer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,17 +60,20 @@ public final class Mailbox {
   }
 
   /**
-   * Submits the write together with all others that arrive in this turn of the loop. Only the loop
+   * Submits the write together with all others that arrive in this turn of the loop, or before its next beat. Only the loop
    * may call this.
    */
   public void submitSoon(Write write, ReplicaService replica) {
     if (arrived.isEmpty()) {
-      flushSoon(
+      Runnable submit =
           () -> {
             List<Write> batch = List.copyOf(arrived);
             arrived.clear();
             replica.submit(batch);
-          });
+          };
+      if (!(loop instanceof Gatherer gatherer && gatherer.gather(submit))) {
+        flushSoon(submit);
+      }
     }
     arrived.add(write);
   }

@@ -28,6 +28,15 @@ class BeatTest {
   }
 
   @Test
+  void socketsAreReadTwiceInAPeriodOnlyIfReadsComeWithTheWrites() {
+    var _ = pass(500, 1, 50);
+    assertThat(beat.pollNanos()).isEqualTo(PERIOD_NANOS);
+
+    var _ = pass(500, 50, 50);
+    assertThat(beat.pollNanos()).isEqualTo(PERIOD_NANOS / 2);
+  }
+
+  @Test
   void thereIsNoBeatIfTheProposerAllowsNoWait() {
     allowedNanos = 0;
     assertThat(pass(500, 0, 0)).isZero();

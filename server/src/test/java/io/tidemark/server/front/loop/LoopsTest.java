@@ -16,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,6 +81,22 @@ class LoopsTest {
       } while (threads().size() != (beats ? 1 : COUNT));
     }
     assertThat(ran).isEqualTo(IntStream.range(0, given).boxed().toList());
+  }
+
+  @Test
+  void aGatheredTaskRunsOnItsLoopAlsoIfTheBeatEndsFirst() throws Exception {
+    EventExecutor loop = Streams.stream(loops).toList().getLast();
+    for (int change = 0; change < 6; change++) {
+      boolean beats = change % 2 == 0;
+      allowedNanos.set(beats ? 30_000_000 : 0);
+      boolean taken;
+      do {
+        var ran = new CompletableFuture<Boolean>();
+        Runnable task = () -> ran.complete(loop.inEventLoop());
+        taken = loop.submit(() -> ((Gatherer) loop).gather(task)).get();
+        assertThat(!taken || ran.get()).isTrue();
+      } while (taken != beats);
+    }
   }
 
   private Set<Thread> awaitThreads(int count) throws InterruptedException {
