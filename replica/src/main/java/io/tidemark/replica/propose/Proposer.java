@@ -63,6 +63,9 @@ public final class Proposer implements WriteFlow {
   /** A shorter wait would spare no wake-up. */
   private static final long SHORTEST_GATHER_NANOS = 400_000;
 
+  /** With fewer writes under way, answering them costs less than waking another thread. */
+  private static final int MANY_WRITES = 256;
+
   private static final long BUSY_TICK_NANOS = 5_000_000;
   private static final long IDLE_TICK_NANOS = 200_000_000;
 
@@ -84,6 +87,9 @@ public final class Proposer implements WriteFlow {
      * Delivers the proposal to {@link Replica#receive} on a node, perhaps this one, or drops it.
      */
     void send(String leader, Proposal proposal);
+
+    /** Runs a task soon, on a thread that is neither the core nor an executor. */
+    void offload(Runnable task);
 
     /** Something that an operator would want in the node's log. */
     void note(String event);
@@ -125,6 +131,7 @@ public final class Proposer implements WriteFlow {
   private volatile int waiting;
   private volatile boolean outOfTouch;
   private volatile boolean saturated;
+  private volatile boolean leadsAndServesMany;
   private volatile long leastCommitNanos;
 
   /** Whether a write is likely to wait for this node's own status, and not the leader's word. */
@@ -207,7 +214,7 @@ public final class Proposer implements WriteFlow {
             }
             inflight.take(message);
           });
-      step();
+      stepForCore();
     }
   }
 
@@ -222,7 +229,7 @@ public final class Proposer implements WriteFlow {
         || now.committed().term() != before.committed().term()
         || now.serving() != before.serving()
         || clock.getAsLong() >= dueNanos) {
-      step();
+      stepForCore();
     }
   }
 
@@ -302,6 +309,16 @@ public final class Proposer implements WriteFlow {
     stepWhileWanted();
   }
 
+  /** A leader's core thread limits the whole cluster, and so leaves many answers to another. */
+  private void stepForCore() {
+    if (!leadsAndServesMany) {
+      step();
+    } else if (!stepWanted) {
+      stepWanted = true;
+      host.offload(this::stepWhileWanted);
+    }
+  }
+
   /** Every thread calls this after it has let go of the lock, so no wish for a step is missed. */
   private void stepWhileWanted() {
     while (stepWanted && !lock.isHeldByCurrentThread() && lock.tryLock()) {
@@ -370,6 +387,7 @@ public final class Proposer implements WriteFlow {
     long startNanos = dispatcher.nextStartNanos();
     long tickNanos = nextChoresNanos + (isBusy() ? 0 : IDLE_TICK_NANOS);
     waiting = writeQueue.waiting();
+    leadsAndServesMany = contact.leads(contact.term()) && writeQueue.underWay() >= MANY_WRITES;
     watching = isBusy() && nowNanos < watchUntilNanos;
     dueNanos = startNanos > nowNanos ? Math.min(startNanos, tickNanos) : tickNanos;
     attendedUntilNanos = startNanos;

@@ -51,6 +51,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   private final CompletableFuture<Proposer> proposer = new CompletableFuture<>();
   private final JitWarmUp warmUp;
   private final DutyLoop rehearsing;
+  private final DutyLoop answering;
   private final Workers executors;
 
   /** By the number of the thread that owns it. */
@@ -69,6 +70,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
     this.warmUp = warmUp;
     this.leadersHash = leadersHash;
     rehearsing = new DutyLoop("rehearsal", warmUp::rehearse, onFailure);
+    answering = new DutyLoop("answerer", () -> Long.MAX_VALUE, onFailure);
     this.self = self;
     this.core = core;
     executors =
@@ -89,6 +91,8 @@ final class Proposing implements Proposer.Host, AutoCloseable {
     core.afterStep(owned::advance);
     rehearsing.execute(() -> Scheduler.yieldBy(SPARE_NICENESS));
     rehearsing.start();
+    answering.execute(Scheduler::takeShortTurns);
+    answering.start();
   }
 
   /** The core thread calls this, once it has published the status that the message speaks of. */
@@ -156,6 +160,11 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   }
 
   @Override
+  public void offload(Runnable task) {
+    answering.execute(task);
+  }
+
+  @Override
   public void note(String event) {
     LOG.warn("{}", event);
   }
@@ -163,6 +172,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   @Override
   public void close() {
     rehearsing.close();
+    answering.close();
     executors.close();
   }
 

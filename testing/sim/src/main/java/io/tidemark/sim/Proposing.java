@@ -55,6 +55,11 @@ final class Proposing implements Proposer.Host {
   }
 
   @Override
+  public void offload(Runnable task) {
+    node.later(World.MS / 100, task);
+  }
+
+  @Override
   public void note(String event) {
     cluster.note(node.machine(), event);
   }
