@@ -218,7 +218,9 @@ public final class Follower implements RaftRole {
         roster.standAside(timing.aside(), now);
       }
       // If the leader's whole region is lost, nobody waits for the turns of its neighbours.
-      int lost = roster.silentRivals(leader, heardAt + timing.suspicion(), now);
+      // All were greeted at the first suspicion, or up to a heartbeat before it.
+      int lost =
+          roster.silentRivals(leader, heardAt + timing.suspicion() - timing.heartbeat(), now);
       return next.unattached(now + Math.max(0, rank - lost) * timing.stagger());
     }
     appendWhatFollows();

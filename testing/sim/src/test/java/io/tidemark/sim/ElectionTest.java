@@ -36,6 +36,39 @@ class ElectionTest {
   }
 
   @Test
+  void aLostLeaderIsFollowedByANeighbourWheneverItIsLost() {
+    for (int millis = 0; millis < 250; millis += 10) {
+      var s = new Scenario(Profile.reference(7), 1);
+      s.cluster.machines().forEach(Machine::fitQuickDisk);
+      s.await("east leads", () -> s.region("east").stream().anyMatch(Scenario::inOffice));
+      s.run(ofMillis(500 + millis));
+      Machine old = s.leader();
+
+      old.kill();
+
+      assertThat(s.leaderAmong(s.allBut(old))).as("after %d ms", millis).isIn(s.region("east"));
+    }
+  }
+
+  @Test
+  void nobodyWaitsForTheTurnsOfMembersThatAreLostWithTheLeader() {
+    var s = new Scenario(Profile.reference(7), 1);
+    s.cluster.machines().forEach(Machine::fitQuickDisk);
+    s.await("east leads", () -> s.region("east").stream().anyMatch(Scenario::inOffice));
+    s.run(ofMillis(500));
+    boolean[] asked = {false};
+    s.cluster.setTap(
+        (_, _, message) -> {
+          asked[0] |= message instanceof Message.VoteRequest;
+          return true;
+        });
+
+    s.region("east").forEach(Machine::kill);
+
+    assertThat(s.await("a member stands", () -> asked[0])).isLessThan(ofMillis(440));
+  }
+
+  @Test
   void aNeighbourThatLacksTheLostLeadersLastEntryBorrowsItAndIsElectedAtOnce() {
     var s = new Scenario(Profile.reference(7), 1);
     s.cluster.machines().forEach(Machine::fitQuickDisk);
