@@ -87,6 +87,7 @@ final class Assembly implements AutoCloseable {
   /** How long a stop waits for the disk to record it. */
   private static final Duration LAST_SYNC = Duration.ofSeconds(10);
 
+  private final Store store;
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
   private final Storage storage;
   private final History history;
@@ -128,6 +129,7 @@ final class Assembly implements AutoCloseable {
       var dataFolder = new FileDisk(storage.folder().path());
       keptPins = new KeptPins(dataFolder, history);
       var store = new Store(storage.engine(), WindowLimits.defaults());
+      this.store = store;
       var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       var procedureMeters = new ProcedureMeters(meters);
       var quarantine = new CallQuarantine(dataFolder, InstantSource.system());
@@ -324,6 +326,11 @@ final class Assembly implements AutoCloseable {
   }
 
   /** Hands leadership over if this node has it, so that stopping it costs no election. */
+  /** Whether the window holds several times what one drain usually takes. */
+  boolean drainIsBehind() {
+    return store.usage().fraction() > 0.2;
+  }
+
   private void stepAside() {
     if (replica.replicaStatus().leading()) {
       try {

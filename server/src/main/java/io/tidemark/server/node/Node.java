@@ -55,7 +55,7 @@ public final class Node implements AutoCloseable {
   private NodeConfig config;
 
   /** Null while the disk has no room to open the storage again. */
-  private @Nullable Assembly assembly;
+  private volatile @Nullable Assembly assembly;
 
   private String lastComplaint = "";
 
@@ -188,6 +188,12 @@ public final class Node implements AutoCloseable {
     due.compareAndSet(
         null, kind == FailureKind.STATE_DAMAGED ? Opening.WITHOUT_STATE : Opening.AS_IT_IS);
     supervisor.wake();
+  }
+
+  /** Any thread may ask. */
+  boolean drainIsBehind() {
+    Assembly running = assembly;
+    return running != null && running.drainIsBehind();
   }
 
   private long supervise() {

@@ -1,7 +1,7 @@
 package io.tidemark.server.node;
 
 import io.tidemark.server.metrics.ProcessUsage;
-import io.tidemark.server.thread.IdleClass;
+import io.tidemark.server.thread.Priorities;
 import io.tidemark.store.engine.rocks.db.Preloader;
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
@@ -28,7 +28,7 @@ public final class NodeMain {
       loadLibraries();
       Node node = start(configFile);
       Startup.claimHeap();
-      IdleClass.start(ProcessUsage::cpuNanos);
+      Priorities.start(ProcessUsage::cpuNanos, node::drainIsBehind);
       node.awaitStop();
     } finally {
       System.err.close();

@@ -2,18 +2,18 @@ package io.tidemark.server.thread;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.server.thread.IdleClass.Usage;
+import io.tidemark.server.thread.Priorities.Usage;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class IdleClassTest {
+class PrioritiesTest {
   private static final Usage BUSY = new Usage(50, 65, 35);
 
-  private final IdleClass rule = new IdleClass();
+  private final Priorities rule = new Priorities();
 
   private List<Boolean> choices(Usage usage, int periods) {
-    return Stream.generate(() -> rule.choose(usage)).limit(periods).toList();
+    return Stream.generate(() -> rule.choose(usage, false)).limit(periods).toList();
   }
 
   @Test
@@ -23,15 +23,21 @@ class IdleClassTest {
 
   @Test
   void aBusyNodeUsesTheIdleClassAtOnceAndThroughAShortLull() {
-    assertThat(rule.choose(BUSY)).isTrue();
+    assertThat(rule.choose(BUSY, false)).isTrue();
     assertThat(choices(new Usage(10, 12, 88), 20)).startsWith(true, true, true).endsWith(false);
   }
 
   @Test
   void theIdleClassIsLeftAsSoonAsCoresRunOutAndNotTriedAgainAtOnce() {
-    assertThat(rule.choose(BUSY)).isTrue();
-    assertThat(rule.choose(new Usage(85, 98, 2))).isFalse();
+    assertThat(rule.choose(BUSY, false)).isTrue();
+    assertThat(rule.choose(new Usage(85, 98, 2), false)).isFalse();
     assertThat(choices(BUSY, 20)).startsWith(false, false, false).endsWith(true);
+  }
+
+  @Test
+  void theIdleClassIsLeftWhenTheDrainFallsBehind() {
+    assertThat(rule.choose(BUSY, false)).isTrue();
+    assertThat(rule.choose(BUSY, true)).isFalse();
   }
 
   @Test

@@ -7,23 +7,29 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a busy node's background threads in Linux's idle scheduling class. A thread of the write
+ * Puts a busy node's core threads first, and keeps its background threads in Linux's idle scheduling class. A thread of the write
  * path that wakes then takes such a thread's core at once. With niceness alone it often waits for
  * milliseconds, although other cores are free (journal/idle-class.md).
  *
  * <p>A thread in that class all but stops while every core is taken, and a safepoint would wait for
- * it. So the class is used only while this node has its machine mostly to itself, and cores are
- * left.
+ * it. So the class is used only while this node has its machine mostly to itself, cores are left, and the drain keeps up.
  */
-public final class IdleClass {
+public final class Priorities {
   /** The threads that no write waits for, until they are seconds behind. */
   private static final Pattern BACKGROUND =
       Pattern.compile("drain|flush|indexer|rocksdb|log-filler|sealer|auditor");
+
+  /** The threads that every write of the cluster may wait for. They never run user code. */
+  private static final List<String> FOREMOST = List.of("core", "peer-packer", "log-writer");
+
+  private static final int FOREMOST_NICENESS = -10;
 
   private static final Duration PERIOD = Duration.ofMillis(250);
   private static final long TICK_NANOS = 10_000_000;
@@ -36,11 +42,15 @@ public final class IdleClass {
   /** What other processes and the kernel may take. */
   private static final int MOST_FOREIGN_PERCENT = 35;
 
-  /** A choice stands for this many periods, unless cores run out. */
+  /** A choice stands for this many periods, unless it has become risky. */
   private static final int STEADY_PERIODS = 8;
 
   /** Processor time on all cores of the machine together, in nanoseconds. */
   record Usage(long own, long busy, long idle) {
+    boolean isBusy() {
+      return 100 * own >= BUSY_PERCENT * (busy + idle);
+    }
+
     Usage since(Usage before) {
       return new Usage(own - before.own, busy - before.busy, idle - before.idle);
     }
@@ -49,39 +59,43 @@ public final class IdleClass {
   private int periodsWanted;
   private int periodsBarred;
 
-  IdleClass() {}
+  Priorities() {}
 
   /** Starts a thread that makes the choice for as long as the process lives. */
-  public static void start(LongSupplier processNanos) {
-    Thread.ofPlatform().daemon().name("idle-class").start(() -> run(processNanos));
+  public static void start(LongSupplier processNanos, BooleanSupplier drainIsBehind) {
+    Thread.ofPlatform().daemon().name("priorities").start(() -> run(processNanos, drainIsBehind));
   }
 
   /** Takes one period's usage, and says whether to use the class in the next. */
-  boolean choose(Usage usage) {
+  boolean choose(Usage usage, boolean drainIsBehind) {
     long all = usage.busy() + usage.idle();
-    boolean isBusy = 100 * usage.own() >= BUSY_PERCENT * all;
     boolean isRisky =
         100 * usage.idle() < LEAST_IDLE_PERCENT * all
             || 100 * (usage.busy() - usage.own()) > MOST_FOREIGN_PERCENT * all;
-    periodsWanted = isBusy ? STEADY_PERIODS : Math.max(0, periodsWanted - 1);
-    periodsBarred = isRisky ? STEADY_PERIODS : Math.max(0, periodsBarred - 1);
+    periodsWanted = usage.isBusy() ? STEADY_PERIODS : Math.max(0, periodsWanted - 1);
+    periodsBarred = isRisky || drainIsBehind ? STEADY_PERIODS : Math.max(0, periodsBarred - 1);
     return periodsWanted > 0 && periodsBarred == 0;
   }
 
-  private static void run(LongSupplier processNanos) {
-    var rule = new IdleClass();
+  private static void run(LongSupplier processNanos, BooleanSupplier drainIsBehind) {
+    var rule = new Priorities();
     boolean inUse = false;
+    boolean isRaised = false;
     try {
       Usage before = measure(processNanos);
       if (!Scheduler.mayLeaveIdleClass()) {
-        LoggerFactory.getLogger(IdleClass.class)
-            .info("Waits near capacity would be shorter with 'ulimit -e 20', or LimitNICE=+0");
+        LoggerFactory.getLogger(Priorities.class)
+            .info("Waits near capacity would be shorter with 'ulimit -e 30', or LimitNICE=-10");
         return;
       }
       for (long period = 0; ; period++) {
         Uninterruptibles.sleepUninterruptibly(PERIOD);
         Usage now = measure(processNanos);
-        boolean wanted = rule.choose(now.since(before));
+        boolean wanted = rule.choose(now.since(before), drainIsBehind.getAsBoolean());
+        if (!isRaised && now.since(before).isBusy()) {
+          isRaised = true;
+          FOREMOST.forEach(name -> Scheduler.setNiceness(name, FOREMOST_NICENESS));
+        }
         before = now;
         // A new thread inherits the class of the one that made it, so all are looked at again.
         if (wanted != inUse || (inUse && period % STEADY_PERIODS == 0)) {
