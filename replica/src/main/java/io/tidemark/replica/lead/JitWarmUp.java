@@ -3,6 +3,8 @@ package io.tidemark.replica.lead;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Queues;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.txn.Request;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.ByteWriter;
@@ -30,9 +32,14 @@ public final class JitWarmUp {
   /** Traffic changes, and the JVM drops code that is never run. */
   private static final long WARM_GAP_NANOS = 2_000_000_000L;
 
+  private static final int ROUNDS_PER_RARE_WRITES = 4;
   private static final int SAMPLED_PROPOSALS = 32;
   private static final int LARGEST_SAMPLE_BYTES = 256 << 10;
 
+  /** It has no procedure, so a sampled call that loses a race is refused, and not run again. */
+  private final Catalog catalog = Catalog.of(List.of());
+
+  private final List<Request> rareWrites = RareWrites.to(catalog.table("rehearsal"));
   private final Store store;
   private final Preparer preparer;
   private final Queue<Proposal> sample =
@@ -42,7 +49,7 @@ public final class JitWarmUp {
 
   public JitWarmUp(Store store, Preparer preparer) {
     this.store = store;
-    this.preparer = preparer.unwatched();
+    this.preparer = preparer.unwatched(catalog);
   }
 
   /** Any thread: shows a proposal that is being sent to another node. */
@@ -89,6 +96,12 @@ public final class JitWarmUp {
     }
     leader.endStep();
     rehearsed += leader.sequenced();
+    if (rounds % ROUNDS_PER_RARE_WRITES == 0) {
+      leader.run(rareWrites);
+      leader.endStep();
+      leader.run(rareWrites); // These find the losers' keys reserved.
+      leader.finishReruns();
+    }
   }
 
   private static void arriveOneByOne(List<Proposal> proposals, ScratchLeader leader) {

@@ -23,7 +23,11 @@ import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
 import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.txn.Request;
 
 /**
  * Does a leader's work on proposals for {@link JitWarmUp}: it sequences them, packs the entries and
@@ -34,13 +38,14 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
   /** The window reaches this far below the head, or it would find every run too old. */
   private static final int WINDOW_VERSIONS = 500_000;
 
-  private static final WindowLimits LIMITS = new WindowLimits(1 << 20, 64 << 20, 1 << 12);
+  private static final WindowLimits LIMITS = new WindowLimits(1 << 20, 64 << 20, 1 << 9);
 
   private final Preparer preparer;
   private final TxId head;
   private final Store store;
   private final Sequencer<Slot> sequencer;
   private final ProposalDeduplicator proposer;
+  private final Queue<Rerun<Slot>> reruns = new ArrayDeque<>();
   private long proposals;
 
   ScratchLeader(Preparer preparer, TxId head) {
@@ -91,6 +96,28 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
     sequencer.submitAll(runs);
   }
 
+  /** Runs the requests on one snapshot of the scratch store, and sequences the runs. */
+  void run(List<Request> requests) {
+    var sender = new Answering(admit(new byte[0], requests.size()));
+    List<Prepared<Slot>> runs = new ArrayList<>();
+    try (Snapshot snapshot = store.snapshot()) {
+      for (Request request : requests) {
+        Slot slot = sender.token(runs.size(), request.caller(), Result.NONE);
+        runs.add(preparer.prepare(snapshot, request, slot));
+      }
+    }
+    sequencer.submitAll(runs);
+  }
+
+  /** Runs again what has lost a race, until nothing has. */
+  void finishReruns() {
+    for (endStep(); !reruns.isEmpty(); endStep()) {
+      Rerun<Slot> rerun = reruns.remove();
+      rerun.run();
+      sequencer.resume(rerun);
+    }
+  }
+
   /** Ends a step: seals an entry, and answers as if that were committed. */
   void endStep() {
     sequencer.flush(0);
@@ -119,7 +146,9 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
   }
 
   @Override
-  public void rerun(Rerun<Slot> rerun) {}
+  public void rerun(Rerun<Slot> rerun) {
+    reruns.add(rerun);
+  }
 
   private record Answering(Answers answers) implements ProposedWrites.Sender<Slot> {
     @Override

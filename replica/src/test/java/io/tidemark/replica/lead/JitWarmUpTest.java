@@ -53,6 +53,19 @@ class JitWarmUpTest {
   }
 
   @Test
+  void allRareWritesButTheRefusalGetAnIdOnceTheLosersHaveRunAgain() {
+    var leader = new ScratchLeader(preparer, HEAD);
+    List<Request> writes = RareWrites.to(Catalog.of(List.of()).table("notes"));
+
+    leader.run(writes);
+    leader.endStep();
+    assertThat(leader.sequenced()).isEqualTo(3);
+
+    leader.finishReruns();
+    assertThat(leader.sequenced()).isEqualTo(writes.size() - 1);
+  }
+
+  @Test
   void noKindOfRoundTakesRunsOfAnEarlierTerm() {
     Proposal old = proposal(100);
     store.apply(HEAD.term() + 1, HEAD.seqno() + 1, 1, new byte[0]);

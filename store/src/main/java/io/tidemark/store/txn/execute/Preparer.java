@@ -110,9 +110,9 @@ public final class Preparer {
     return new Preparer(this, judge);
   }
 
-  /** The same, but its runs and their lost races show in no monitor. */
-  public Preparer unwatched() {
-    return new Preparer(catalogs, options, code);
+  /** The same, but with another catalog, and its runs show in no monitor. */
+  public Preparer unwatched(Catalogs other) {
+    return new Preparer(other, options, code);
   }
 
   /** For one run. */
