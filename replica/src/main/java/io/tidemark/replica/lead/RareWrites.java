@@ -48,7 +48,8 @@ final class RareWrites {
 
   private void rewrite(Transaction tx) {
     Bytes before = tx.get(table, CONTENDED);
-    tx.put(table, CONTENDED, Bytes.wrap(new byte[before == null ? LARGE_BYTES : before.length() + 1]));
+    tx.put(
+        table, CONTENDED, Bytes.wrap(new byte[before == null ? LARGE_BYTES : before.length() + 1]));
   }
 
   private void addToManyKeys(Transaction tx) {

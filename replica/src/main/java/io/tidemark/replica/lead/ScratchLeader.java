@@ -7,6 +7,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.LogEntry;
 import io.tidemark.replica.lead.ProposalDeduplicator.Answers;
 import io.tidemark.replica.message.Sequenced;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.TxBatch;
@@ -22,12 +23,10 @@ import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
 import io.tidemark.store.window.WindowLimits;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import io.tidemark.store.Snapshot;
-import io.tidemark.store.txn.Request;
 
 /**
  * Does a leader's work on proposals for {@link JitWarmUp}: it sequences them, packs the entries and

@@ -325,12 +325,12 @@ final class Assembly implements AutoCloseable {
     }
   }
 
-  /** Hands leadership over if this node has it, so that stopping it costs no election. */
   /** Whether the window holds several times what one drain usually takes. */
   boolean drainIsBehind() {
     return store.usage().fraction() > 0.2;
   }
 
+  /** Hands leadership over if this node has it, so that stopping it costs no election. */
   private void stepAside() {
     if (replica.replicaStatus().leading()) {
       try {

@@ -14,12 +14,14 @@ import java.util.regex.Pattern;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a busy node's core threads first, and keeps its background threads in Linux's idle scheduling class. A thread of the write
- * path that wakes then takes such a thread's core at once. With niceness alone it often waits for
- * milliseconds, although other cores are free (journal/idle-class.md).
+ * Puts a busy node's core threads first, and keeps its background threads in Linux's idle
+ * scheduling class. A thread of the write path that wakes then takes such a thread's core at once.
+ * With niceness alone it often waits for milliseconds, although other cores are free
+ * (journal/idle-class.md).
  *
  * <p>A thread in that class all but stops while every core is taken, and a safepoint would wait for
- * it. So the class is used only while this node has its machine mostly to itself, cores are left, and the drain keeps up.
+ * it. So the class is used only while this node has its machine mostly to itself, cores are left,
+ * and the drain keeps up.
  */
 public final class Priorities {
   /** The threads that no write waits for, until they are seconds behind. */

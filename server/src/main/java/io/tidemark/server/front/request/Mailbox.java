@@ -60,8 +60,8 @@ public final class Mailbox {
   }
 
   /**
-   * Submits the write together with all others that arrive in this turn of the loop, or before its next beat. Only the loop
-   * may call this.
+   * Submits the write together with all others that arrive in this turn of the loop, or before its
+   * next beat. Only the loop may call this.
    */
   public void submitSoon(Write write, ReplicaService replica) {
     if (arrived.isEmpty()) {
