@@ -1,6 +1,6 @@
 # A revoked node could tell clients Committed
 
-Kind: security. State: partly fixed.
+Kind: security. State: fixed.
 
 **Found by** a model reviewing the code at a67a63e. The journal admitted it.
 
@@ -16,16 +16,27 @@ has passed.
 
 With `--node`, the command used to dial no other node. It now dials the rest for their greetings alone, as `secondOpinion` lets any Java client do.
 
-**What remains.** A client that can reach no other node believes the revoked one, unless that lists itself. Plain HTTPS and gRPC clients do not check.
-The node holds a valid key and says what a sound node would, so only another party can tell. Waiting for a second greeting without a limit was tried: the
-known issue's test then passes, and `aClientWritesThoughOnlyOneNodeEverGreetsIt` fails. The client cannot tell those two runs apart, so it would stop
-whenever only one node is in its reach, as for the last survivor. It would still not help a client that is given one address. Certificates that
-last only minutes would bound the harm, but need an authority that is always on line, and its key is on no node.
+That left the client that can reach no other node. The revoked one holds a valid key and says what a sound node would, so only another party can tell.
+Since the voters [countersign heads](../receipts.md), a sound node can pass the others' word on. Each such head names the revoked certificates by their hash, and each cosignature has its time.
+The client now believes the outcome of a write only if another node has spoken to it in the last minute, or two nodes have signed such a head in that time.
+
+| Way | Outcome |
+| --- | --- |
+| Wait for a second greeting without a limit | Built. `aClientWritesThoughOnlyOneNodeEverGreetsIt` fails, as the client cannot tell the two cases apart |
+| Certificates that last minutes | They need an authority that is always on line, and its key is on no node |
+| Send every session each head | Verifying one takes six to twelve signatures on the client's loop, in a healthy cluster too |
+| A challenge that the node has its peers sign | It needs no clock, but adds a round trip between nodes, and a second kind of signed statement |
+| Hold writes until the evidence is there | The first write after a pause would wait for a round trip |
+| **Send the write, and check at its answer** | Chosen. The pings and the request for a head go just ahead of the write, and a head is verified only if no other node has answered |
+| A head without the list of revocations | Any bank could fetch a fresh head for the revoked node |
+
+**What remains.** A client with fewer than three addresses, which has never met the sound cluster, cannot tell a revoked node from a cluster of one. The client pins no voters, so two stolen keys vouch for each other.
+Reads and statuses from a lone node are believed, since the last survivor must serve them. Plain HTTPS and gRPC clients do not check. A receipt under a pinned policy has none of these gaps.
 
 **Test.** `SchedulingTest.aRevokedNodeIsNotBelievedThoughItGreetsFirstAndAccusesTheRest`,
 `SessionIT.aSessionIsWelcomedAgainWhenACertificateIsRevoked`, and the end of `ReplacedMachineIT`. The first two were seen to
 fail without the fix. `aClientThatKeepsToOneNodeHearsFromAnotherThatItIsRevoked` covers second opinions, and
-`aRevokedNodeIsNotBelievedThoughNoOtherAnswers` is a known issue.
+`aRevokedNodeIsNotBelievedThoughNoOtherAnswers` failed until heads were checked. `AgreedHeadsTest` covers forged heads, and `JavaClientIT` a sound node that is alone in reach.
 
 **Cost.** A client's first call waits for a second node's greeting, 1 s at most. A greeting grows by about 35 bytes for each
-revoked certificate.
+revoked certificate. A client that is in use pings its other nodes every 20 s. One whose clock is a minute ahead cannot write while it reaches only one node.

@@ -26,6 +26,7 @@ public final class ClientBuilder {
   private final List<URI> seeds = new ArrayList<>();
   private final List<URI> secondOpinions = new ArrayList<>();
   private @Nullable SslContext tls;
+  private @Nullable AgreedHeads agreedHeads;
   private @Nullable Transport transport;
   private @Nullable Environment environment;
   private String region = "";
@@ -42,15 +43,18 @@ public final class ClientBuilder {
   /** The cluster's CA, and the caller's certificate and PKCS #8 key, as PEM files. */
   @CanIgnoreReturnValue
   public ClientBuilder identity(Path ca, Path certificate, Path key) {
-    return identity(
+    SslContextBuilder context =
         GrpcSslContexts.forClient()
             .trustManager(ca.toFile())
-            .keyManager(certificate.toFile(), key.toFile()));
+            .keyManager(certificate.toFile(), key.toFile());
+    agreedHeads = AgreedHeads.under(ca);
+    return identity(context);
   }
 
   /** The cluster's CA, and the caller's certificate and key. */
   @CanIgnoreReturnValue
   public ClientBuilder identity(X509Certificate ca, X509Certificate certificate, PrivateKey key) {
+    agreedHeads = new AgreedHeads(List.of(ca));
     return identity(GrpcSslContexts.forClient().trustManager(ca).keyManager(key, certificate));
   }
 
@@ -195,7 +199,8 @@ public final class ClientBuilder {
       return new TidemarkClient(Dispatcher.start(settings, environment), null);
     }
     Transport threads = transport == null ? new Transport(1) : transport;
-    var network = new NetworkEnvironment(threads.loops, requireNonNull(tls));
+    var network =
+        new NetworkEnvironment(threads.loops, requireNonNull(tls), requireNonNull(agreedHeads));
     return new TidemarkClient(
         Dispatcher.start(settings, network), transport == null ? threads : null);
   }

@@ -2,10 +2,14 @@ package io.tidemark.client;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.Channel;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ServerMessage;
 import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -46,6 +50,14 @@ public interface Environment extends Executor {
     /** The serial number of the node's certificate in hexadecimal, once the node has spoken. */
     default String serial() {
       return "";
+    }
+
+    /**
+     * How long ago two nodes that are not revoked both signed a head which names just these revoked
+     * serial numbers. Empty if the note does not prove that.
+     */
+    default Optional<Duration> ageOfAgreement(Bytes note, List<String> revoked) {
+      return Optional.empty();
     }
 
     /** For feeds and backups, which run beside the session. */

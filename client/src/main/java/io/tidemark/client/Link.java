@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.grpc.Channel;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
@@ -92,6 +93,9 @@ final class Link implements Environment.Listener {
    * connection that died with its machine's power looks just like one that has no news.
    */
   boolean awaited;
+
+  /** The last head that the node has offered as proof of its standing, until that is checked. */
+  Bytes agreedHead = Bytes.EMPTY;
 
   private final Environment environment;
   private final Alarm alarm;
@@ -344,7 +348,16 @@ final class Link implements Environment.Listener {
 
   /** The pong brings the {@link #leadership}. Its number is the time, and is never zero. */
   void ping() {
-    exchange().connection.send(ClientMessage.newBuilder().setPing(alarm.now() + 1).build());
+    ping(ClientMessage.newBuilder());
+  }
+
+  /** The pong also brings the {@link #agreedHead}, if the node has one. */
+  void askForAgreedHead() {
+    ping(ClientMessage.newBuilder().setWantsAgreedHead(true));
+  }
+
+  private void ping(ClientMessage.Builder message) {
+    exchange().connection.send(message.setPing(alarm.now() + 1).build());
   }
 
   @Override
@@ -366,6 +379,8 @@ final class Link implements Environment.Listener {
       exchange().grant(message.getWriteCredit());
       if (message.getPong() != 0) {
         pong(message.getPong() - 1);
+        agreedHead =
+            message.getAgreedHead().isEmpty() ? agreedHead : Wire.bytes(message.getAgreedHead());
       }
       deliver(message);
       if (message.hasLeadership()) {

@@ -11,11 +11,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /** The real thing: an event loop of a {@link Transport}, and gRPC over TLS. */
-record NetworkEnvironment(LoopPool pool, PooledLoop loop, SslContext tls, RandomGenerator random)
+record NetworkEnvironment(
+    LoopPool pool, PooledLoop loop, SslContext tls, AgreedHeads agreedHeads, RandomGenerator random)
     implements Environment {
 
-  NetworkEnvironment(LoopPool pool, SslContext tls) {
-    this(pool, pool.newLoop(), tls, new SplittableRandom());
+  NetworkEnvironment(LoopPool pool, SslContext tls, AgreedHeads agreedHeads) {
+    this(pool, pool.newLoop(), tls, agreedHeads, new SplittableRandom());
   }
 
   @Override
@@ -51,6 +52,7 @@ record NetworkEnvironment(LoopPool pool, PooledLoop loop, SslContext tls, Random
 
   @Override
   public Connection connect(URI url, Listener listener) {
-    return Session.open(DirectChannel.open(url, tls, loop, listener::receiving), listener);
+    return Session.open(
+        DirectChannel.open(url, tls, loop, listener::receiving), listener, agreedHeads);
   }
 }

@@ -35,6 +35,7 @@ final class Scheduler implements Link.Owner {
   private final Lateness lateness = new Lateness();
   private final Nodes nodes;
   private final SecondOpinions secondOpinions;
+  private final Standings standings;
   private final Balancer balancer;
   private final Retries retries;
   private final Backlog writes = new Backlog();
@@ -62,6 +63,7 @@ final class Scheduler implements Link.Owner {
             settings,
             (name, url) -> new Link(name, url, environment, alarm, lateness, keeper, this));
     secondOpinions = new SecondOpinions(settings, environment, alarm, nodes, keeper, this);
+    standings = new Standings(settings, nodes, secondOpinions, alarm);
     balancer =
         new Balancer(
             nodes, secondOpinions, settings.region(), alarm, lateness, environment.random());
@@ -173,6 +175,7 @@ final class Scheduler implements Link.Owner {
   @Override
   public void welcomed(Link link, Welcome welcome) {
     nodes.welcome(link, welcome);
+    standings.welcomed(link, welcome);
   }
 
   /** Without a leader every node has been refusing, so a new one ends all waits. */
@@ -300,6 +303,7 @@ final class Scheduler implements Link.Owner {
     Link holder = operation.link;
     if (holder == null || (!holder.equals(link) && isLost(holder))) {
       use(link);
+      standings.renewIfDue(link);
       link.send(operation);
     } else {
       // The node that has it is the best after all.
@@ -310,6 +314,9 @@ final class Scheduler implements Link.Owner {
   private <T> void complete(Link link, Operation<T> operation, Reply reply) {
     T result;
     try {
+      if (reply.hasWrite()) {
+        standings.requireGood(link);
+      }
       result = operation.result(reply, link);
     } catch (TidemarkException error) {
       failed(operation.isWrite() ? null : link, operation, error);

@@ -32,6 +32,10 @@ final class SecondOpinions implements Link.Owner {
     return links.stream().noneMatch(Link::isConnected) && links.stream().anyMatch(Link::isUntried);
   }
 
+  List<Link> links() {
+    return links;
+  }
+
   void keepConnected() {
     links.forEach(Link::keepConnected);
   }

@@ -9,6 +9,7 @@ import io.grpc.Grpc;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.client.grpc.DirectChannel;
 import io.tidemark.wire.Wire;
@@ -18,7 +19,11 @@ import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -34,17 +39,20 @@ final class Session extends ClientCall.Listener<ServerMessage> implements Enviro
   private final DirectChannel channel;
   private final ClientCall<ClientMessage, ServerMessage> call;
   private final Environment.Listener listener;
+  private final AgreedHeads agreedHeads;
   private @Nullable String serial;
   private boolean closed;
 
-  private Session(DirectChannel channel, Environment.Listener listener) {
+  private Session(DirectChannel channel, Environment.Listener listener, AgreedHeads agreedHeads) {
     this.channel = channel;
     this.listener = listener;
+    this.agreedHeads = agreedHeads;
     call = channel.newCall(TidemarkGrpc.getSessionMethod(), CallOptions.DEFAULT);
   }
 
-  static Session open(DirectChannel channel, Environment.Listener listener) {
-    Session session = new Session(channel, listener);
+  static Session open(
+      DirectChannel channel, Environment.Listener listener, AgreedHeads agreedHeads) {
+    Session session = new Session(channel, listener, agreedHeads);
     session.call.start(session, new Metadata());
     // Replies are bounded by the requests in flight, so they need no flow control of their own.
     session.call.request(Integer.MAX_VALUE);
@@ -75,6 +83,11 @@ final class Session extends ClientCall.Listener<ServerMessage> implements Enviro
       serial = readSerial();
     }
     return serial;
+  }
+
+  @Override
+  public Optional<Duration> ageOfAgreement(Bytes note, List<String> revoked) {
+    return agreedHeads.timeOf(note, revoked).map(time -> Duration.between(time, Instant.now()));
   }
 
   private String readSerial() {

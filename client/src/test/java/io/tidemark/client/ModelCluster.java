@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
@@ -18,12 +19,14 @@ import io.tidemark.wire.v1.Welcome;
 import io.tidemark.wire.v1.WriteReply;
 import java.net.URI;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
@@ -276,9 +279,7 @@ final class ModelCluster implements Environment {
           () -> {
             if (message.getPing() != 0) {
               node.pings++;
-              after(
-                  MILLISECONDS.toNanos(node.trickleMillis),
-                  () -> push(ServerMessage.newBuilder().setPong(message.getPing())));
+              after(MILLISECONDS.toNanos(node.trickleMillis), () -> push(pongTo(message)));
             }
             message.getRequestsList().forEach(this::serve);
           });
@@ -287,6 +288,23 @@ final class ModelCluster implements Environment {
     @Override
     public void close() {
       closed = true;
+    }
+
+    /**
+     * A model's head is the time of its signing. Only a node that no other calls revoked has one.
+     */
+    private ServerMessage.Builder pongTo(ClientMessage ping) {
+      ServerMessage.Builder pong = ServerMessage.newBuilder().setPong(ping.getPing());
+      boolean isRevoked =
+          members.values().stream().anyMatch(other -> other.revoked.contains(node.name));
+      return ping.getWantsAgreedHead() && !isRevoked
+          ? pong.setAgreedHead(Wire.bytes(Bytes.ofLong(nowNanos)))
+          : pong;
+    }
+
+    @Override
+    public Optional<Duration> ageOfAgreement(Bytes note, List<String> revoked) {
+      return Optional.of(Duration.ofNanos(nowNanos - note.asLong()));
     }
 
     private void serve(Request request) {

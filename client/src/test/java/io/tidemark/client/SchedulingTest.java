@@ -9,13 +9,14 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.ModelCluster.Node;
-import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Where and when the client sends, in simulated time. It is in the west, beside two followers. The
@@ -648,7 +649,6 @@ class SchedulingTest {
   }
 
   @Test
-  @KnownIssue("a client that can reach no other node believes a revoked one")
   void aRevokedNodeIsNotBelievedThoughNoOtherAnswers() {
     Node rogue = near.getFirst();
     Stream.of(leader, far, near.getLast()).forEach(node -> node.revoked = List.of(rogue.name));
@@ -658,6 +658,36 @@ class SchedulingTest {
     var outcome = client.writeAsync(put());
     cluster.run(5000);
     assertThat(succeeded(outcome)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatIsRevokedWhileTheOthersHaveFallenSilentIsBelievedForAMinuteAtMost(
+      boolean isRevoked) {
+    warmUp(cluster.client());
+    for (Node other : List.of(leader, far, near.getFirst(), near.getLast())) {
+      if (!other.equals(home)) {
+        other.freeze();
+        other.revoked = isRevoked ? List.of(home.name) : List.of();
+      }
+    }
+    cluster.run(60_000);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(isRevoked ? 31_000 : 25);
+    assertThat(outcome).isDone();
+    assertThat(succeeded(outcome)).isNotEqualTo(isRevoked);
+  }
+
+  @Test
+  void checkingThatANodeIsNotRevokedDelaysNoWriteOfABusyOrAnIdleClient() {
+    warmUp(cluster.client());
+    for (long pauseMillis = 100; pauseMillis < 1_000_000; pauseMillis += pauseMillis / 4) {
+      cluster.run(pauseMillis);
+      var outcome = client.writeAsync(put());
+      cluster.run(25);
+      assertThat(outcome).isCompleted();
+    }
   }
 
   @Test

@@ -97,6 +97,11 @@ public final class ReceiptIssuer {
         .filter(basis -> basis.tree.seqnoWithin(basis.head.tree().size()) >= id.seqno());
   }
 
+  /** The newest head that a majority has signed, for a client that knows only the authority. */
+  public Optional<Bytes> endorsedHead() {
+    return keeper.agreedHead().map(head -> head.endorsedNote().encode());
+  }
+
   /** Any basis at all, or the newest of those that all notaries sign. */
   public Optional<Basis> basis(boolean forNotaries) {
     return keeper.provable().newest(agreed -> agreed.isForNotaries() || !forNotaries);

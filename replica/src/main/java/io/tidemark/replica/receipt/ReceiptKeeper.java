@@ -160,7 +160,7 @@ public final class ReceiptKeeper {
   }
 
   /** The newest head that a majority of the voters has signed, whatever keys are committed. */
-  public Optional<SharedHead> agreedHead() {
+  Optional<SharedHead> agreedHead() {
     List<Countersigning.Agreed> agreed = provable.agreed();
     return agreed.isEmpty() ? Optional.empty() : Optional.of(agreed.getLast().head());
   }

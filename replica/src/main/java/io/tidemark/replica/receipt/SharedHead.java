@@ -100,7 +100,7 @@ public final class SharedHead {
   }
 
   /** The note for a client that knows only the cluster's authority: the latest few to sign it. */
-  public HeadNote endorsedNote() {
+  HeadNote endorsedNote() {
     List<Signed> latest =
         byNode.values().stream()
             .sorted(Comparator.comparingLong(SharedHead::secondsOf).reversed())

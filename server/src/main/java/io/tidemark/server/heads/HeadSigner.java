@@ -8,6 +8,7 @@ import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.HeadNote.Signature;
 import io.tidemark.api.history.SignedHead;
 import io.tidemark.api.history.TreeHead;
+import io.tidemark.api.receipt.Endorsement;
 import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.server.identity.Credential;
 import java.security.GeneralSecurityException;
@@ -85,7 +86,8 @@ public final class HeadSigner {
     Credential credential = tls.get();
     if (endorsed == null || !endorsed.by().equals(credential.certificate())) {
       try {
-        Endorsement made = Endorsement.by(credential, node, publicKey());
+        Endorsement made =
+            Endorsement.by(credential.certificate(), credential.key(), node, publicKey());
         var line = new Signature(HeadNote.ENDORSEMENT_PREFIX + node, made.encode());
         endorsed = new Endorsed(credential.certificate(), line);
       } catch (GeneralSecurityException e) {

@@ -11,6 +11,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.SignedHead;
+import io.tidemark.api.receipt.Endorsement;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Trust;
 import java.security.GeneralSecurityException;

@@ -98,6 +98,9 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     }
     if (message.getPing() != 0) {
       pong = message.getPing();
+      if (message.getWantsAgreedHead()) {
+        heads.oweAgreedHead();
+      }
       announceLeadership();
     }
     boolean wasIdle = !flushScheduled;

@@ -50,6 +50,7 @@ public final class SessionHeads {
 
   private State state = State.PASSED;
   private boolean takesHeads;
+  private boolean owesAgreedHead;
   private long number;
   private List<CarriedHead> shown = List.of();
   private long checks;
@@ -103,12 +104,22 @@ public final class SessionHeads {
     }
   }
 
+  /** Has the next message carry the newest head that a majority has signed. */
+  public void oweAgreedHead() {
+    owesAgreedHead = true;
+    session.slowDown(session.caller().account().reports().delayNanos(System.nanoTime()));
+  }
+
   public boolean hasAnswer() {
     return answer != null;
   }
 
   /** Adds what is new to a message that has its replies already. */
   public void addTo(ServerMessage.Builder message) {
+    if (owesAgreedHead) {
+      owesAgreedHead = false;
+      heads.receipts().endorsedHead().map(Wire::bytes).ifPresent(message::setAgreedHead);
+    }
     if (!takesHeads) {
       return;
     }

@@ -11,12 +11,15 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
 import io.tidemark.client.Change;
 import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.Feed;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
+import io.tidemark.lab.cluster.ClusterFile;
+import io.tidemark.lab.cluster.Ports;
 import io.tidemark.lab.link.Conditions;
 import io.tidemark.lab.link.Link;
 import io.tidemark.lab.link.LinkEmulator;
@@ -66,6 +69,25 @@ class JavaClientIT {
         }
       }
       """;
+
+  @Test
+  void aClientThatReachesOneOfItsThreeNodesBelievesItByTheOthersSignatures(Rig rig)
+      throws IOException {
+    ClusterFile file = rig.cluster.file();
+    String node = rig.follower();
+    int closed = Ports.find(2);
+    try (TidemarkClient client =
+        TidemarkClient.builder()
+            .identity(Path.of(file.ca()), Path.of(file.admin().cert()), Path.of(file.admin().key()))
+            .node(node, file.node(node).url().toString())
+            .node("second", "127.0.0.1:" + closed)
+            .node("third", "127.0.0.1:" + (closed + 1))
+            .build()) {
+      TxId id = client.write(Write.put("lone", Bytes.utf8("k"), Bytes.EMPTY)).id();
+
+      assertThat(client.status(id)).isEqualTo(TxStatus.COMMITTED);
+    }
+  }
 
   @Test
   void aLargeValueCrossesASlowLineInAWriteAReadAndAFeed(Rig rig) throws Exception {

@@ -1,43 +1,45 @@
-package io.tidemark.server.heads;
+package io.tidemark.api.receipt;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.history.HeadNote;
-import io.tidemark.api.receipt.NoteKey;
-import io.tidemark.server.identity.Credential;
 import java.io.ByteArrayInputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import org.bouncycastle.crypto.params.Ed25519PublicKeyParameters;
 
 /**
  * A certificate holder's statement that an Ed25519 key signs heads for it.
  *
  * @param signature made with the certificate's key
  */
-record Endorsement(String node, Bytes publicKey, Bytes signature, X509Certificate certificate) {
-  static final int KEY_ID_BYTES = 4;
+public record Endorsement(
+    String node, Bytes publicKey, Bytes signature, X509Certificate certificate) {
+  public static final int KEY_ID_BYTES = 4;
+
+  private static final String ALGORITHM = "SHA256withECDSA";
 
   /** Begins unlike anything that TLS signs, so neither signature can stand for the other. */
   private static final String PURPOSE = "tidemark head key v1\n";
 
-  static Endorsement by(Credential tls, String node, Bytes publicKey)
+  public static Endorsement by(
+      X509Certificate certificate, PrivateKey key, String node, Bytes publicKey)
       throws GeneralSecurityException {
-    Signature ecdsa = Signature.getInstance(Credential.SIGNATURE);
-    ecdsa.initSign(tls.key());
+    Signature ecdsa = Signature.getInstance(ALGORITHM);
+    ecdsa.initSign(key);
     ecdsa.update(statement(node, publicKey));
-    return new Endorsement(node, publicKey, Bytes.wrap(ecdsa.sign()), tls.certificate());
+    return new Endorsement(node, publicKey, Bytes.wrap(ecdsa.sign()), certificate);
   }
 
-  static Endorsement decode(String node, Bytes line) throws GeneralSecurityException {
+  public static Endorsement decode(String node, Bytes line) throws GeneralSecurityException {
     var in = ByteBuffer.wrap(line.array());
     try {
       Bytes keyId = take(in, KEY_ID_BYTES);
-      Bytes publicKey = take(in, Ed25519PublicKeyParameters.KEY_SIZE);
+      Bytes publicKey = take(in, NoteKey.KEY_BYTES);
       Bytes signature = take(in, Byte.toUnsignedInt(in.get()));
       var der = new ByteArrayInputStream(take(in, in.remaining()).array());
       var certificate =
@@ -52,7 +54,7 @@ record Endorsement(String node, Bytes publicKey, Bytes signature, X509Certificat
     }
   }
 
-  Bytes encode() throws GeneralSecurityException {
+  public Bytes encode() throws GeneralSecurityException {
     return keyId()
         .concat(publicKey)
         .concat(Bytes.wrap(new byte[] {(byte) signature.length()}))
@@ -61,13 +63,13 @@ record Endorsement(String node, Bytes publicKey, Bytes signature, X509Certificat
   }
 
   /** The ID that C2SP's signed notes give an Ed25519 key. */
-  Bytes keyId() {
+  public Bytes keyId() {
     return new NoteKey(HeadNote.SIGNER_PREFIX + node, false, publicKey).id();
   }
 
   /** Whether the certificate's key made it. That says nothing about who issued the certificate. */
-  boolean isGenuine() throws GeneralSecurityException {
-    Signature ecdsa = Signature.getInstance(Credential.SIGNATURE);
+  public boolean isGenuine() throws GeneralSecurityException {
+    Signature ecdsa = Signature.getInstance(ALGORITHM);
     ecdsa.initVerify(certificate.getPublicKey());
     ecdsa.update(statement(node, publicKey));
     return ecdsa.verify(signature.array());
