@@ -127,13 +127,12 @@ def verify(proof: str, policy: str) -> Json:
     require(version == "c2sp.org/tlog-proof@v1", "it is not a tlog-proof")
     require_signed(head, policy)
     salted = decode(extra.removeprefix("extra "))
-    salt, row = salted[:SALT_BYTES], salted[SALT_BYTES:]
     _, size, root = head.split("\n")[:3]
     hashes = [decode(line) for line in path]
     require(all(len(each) == 32 for each in hashes), "its path is damaged")
-    reached = root_of(salt + sha256(row), int(index.removeprefix("index ")), int(size), hashes)
+    reached = root_of(salted, int(index.removeprefix("index ")), int(size), hashes)
     require(reached == decode(root), "its row is not in the signed tree")
-    return read_row(row)
+    return read_row(salted[SALT_BYTES:])
 
 
 def main() -> None:

@@ -21,7 +21,7 @@ def receipt_claims(receipt: Json) -> Json:
         _, extra, index, *path = (line.split(" ")[-1] for line in lines.split("\n"))
         salted = base64.b64decode(extra)
         row = salted[SALT_BYTES:]
-        leaf = _sha256(b"\0" + salted[:SALT_BYTES] + _sha256(row))
+        leaf = _sha256(b"\0" + salted)
         hashes = list(map(base64.b64decode, path))
         root = base64.b64encode(_climb(leaf, int(index), head_claims(head)["size"], hashes))
         rows.append({"of": _txid(row), "index": int(index), "reaches": root.decode()})

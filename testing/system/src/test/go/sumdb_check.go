@@ -4,7 +4,6 @@
 package main
 
 import (
-	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
 	"log"
@@ -54,8 +53,7 @@ func main() {
 	lines := strings.Split(proof, "\n")
 	extra := must(base64.StdEncoding.DecodeString(strings.TrimPrefix(lines[1], "extra ")))
 	index := must(strconv.ParseInt(strings.TrimPrefix(lines[2], "index "), 10, 64))
-	row := sha256.Sum256(extra[16:])
-	leaf := tlog.RecordHash(append(extra[:16], row[:]...))
+	leaf := tlog.RecordHash(extra)
 	check(tlog.CheckRecord(hashes(lines[3:]), tree.N, tree.Hash, index, leaf))
 
 	later := signedTree(string(must(os.ReadFile(os.Args[3]))), policy)

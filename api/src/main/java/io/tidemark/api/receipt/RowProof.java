@@ -61,7 +61,7 @@ public record RowProof(Bytes salt, Bytes row, long index, List<Bytes> path, Head
 
   /** Whether the path leads from the row to the head's root. That says nothing of who signed it. */
   public boolean reachesRoot() {
-    Bytes leaf = MerkleHashes.leaf(salt.concat(MerkleHashes.sha256(row)));
+    Bytes leaf = MerkleHashes.leaf(salt.concat(row));
     return MerkleHashes.provesInclusion(leaf, index, path, head.tree());
   }
 }

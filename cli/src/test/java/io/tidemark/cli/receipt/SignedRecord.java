@@ -87,7 +87,7 @@ final class SignedRecord implements TreeNodes {
   @Override
   public Bytes node(int level, long index) {
     return level == 0
-        ? MerkleHashes.leaf(SALT.concat(MerkleHashes.sha256(rows.get((int) index).encode())))
+        ? MerkleHashes.leaf(SALT.concat(rows.get((int) index).encode()))
         : MerkleHashes.node(node(level - 1, 2 * index), node(level - 1, 2 * index + 1));
   }
 }

@@ -58,7 +58,7 @@ class GrowingTreeTest {
     commit(1);
 
     assertThat(HexFormat.of().formatHex(tree.view().head().root().array()))
-        .isEqualTo("31924a970a914dd4a2bf9f315837390bab6947ad4c5002f42f9f17b205b4f2d8");
+        .isEqualTo("4f551d98c50a299759caa3684781ce431cb829d3d22e18e3bd169ea28aef6d73");
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.receipt.MerkleHashes;
 import io.tidemark.api.receipt.ProvedRow;
-import io.tidemark.api.receipt.RowProof;
 import io.tidemark.log.LogEntry;
 import io.tidemark.replica.Batches;
 import io.tidemark.sim.Violation.Rule;
@@ -122,8 +121,8 @@ final class TreeModel {
 
   private Bytes root(List<Leaf> leaves, Bytes secret) {
     if (leaves.size() == 1) {
-      Bytes row = leaves.getFirst().row;
-      return leafHashes.computeIfAbsent(List.of(secret, row), _ -> leafHash(row, secret));
+      Leaf leaf = leaves.getFirst();
+      return leafHashes.computeIfAbsent(List.of(secret, leaf.row), _ -> leafHash(leaf, secret));
     }
     int split = Integer.highestOneBit(leaves.size() - 1);
     return MerkleHashes.node(
@@ -131,13 +130,13 @@ final class TreeModel {
   }
 
   @SuppressWarnings("InsecureCryptoUsage") // The format's salt is one block.
-  private static Bytes leafHash(Bytes row, Bytes secret) {
-    Bytes hash = MerkleHashes.sha256(row);
+  private static Bytes leafHash(Leaf leaf, Bytes secret) {
+    Bytes place =
+        Bytes.ofLong(leaf.id.term()).concat(Bytes.ofLong(leaf.id.seqno() * 65_536 + leaf.number));
     try {
       Cipher aes = Cipher.getInstance("AES/ECB/NoPadding");
       aes.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(secret.array(), "AES"));
-      return MerkleHashes.leaf(
-          Bytes.wrap(aes.doFinal(hash.array(), 0, RowProof.SALT_BYTES)).concat(hash));
+      return MerkleHashes.leaf(Bytes.wrap(aes.doFinal(place.array())).concat(leaf.row));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);
     }
