@@ -41,7 +41,7 @@ final class Countersigning {
   private static final Logger LOG = LoggerFactory.getLogger(Countersigning.class);
 
   /** The least time between two heads, while the tree or the signers change. */
-  private static final long BUSY_GAP_NANOS = Duration.ofMillis(190).toNanos();
+  private static final long BUSY_GAP_NANOS = Duration.ofMillis(290).toNanos();
 
   /** Otherwise the leader asks this often, which also makes up for lost messages and restarts. */
   private static final long IDLE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
@@ -54,6 +54,10 @@ final class Countersigning {
    * receipt still verifies under a policy in which a minority has other keys.
    */
   private static final long STRAGGLER_NANOS = Duration.ofMillis(250).toNanos();
+
+  private static final Comparator<SharedHead> BY_AGE =
+      Comparator.comparing((SharedHead each) -> each.head().id())
+          .thenComparingLong(each -> each.tree().size());
 
   private static final int MOST_HEADS = 64;
   private static final int MOST_WAITING = 2048;
@@ -77,9 +81,14 @@ final class Countersigning {
     boolean isConfirmed;
     boolean isRefused;
     OptionalLong majorityAtNanos = OptionalLong.empty();
+    @Nullable Agreed listed;
 
     Round(SharedHead head) {
       this.head = head;
+    }
+
+    boolean isListed() {
+      return listed != null && listed.isForNotaries == isForNotaries;
     }
   }
 
@@ -88,6 +97,7 @@ final class Countersigning {
   private final Queue<Notarised> notarised = new ArrayBlockingQueue<>(MOST_WAITING);
   private final SequencedMap<Bytes, Round> rounds = new LinkedHashMap<>();
   private final Map<String, Bytes> keys = new TreeMap<>();
+  private List<Agreed> agreed = List.of();
   private @Nullable SharedHead lastAsked;
   private long askedAtNanos;
   private long askedNotariesAtNanos;
@@ -142,21 +152,36 @@ final class Countersigning {
     }
     passOnNotaries();
     List<String> voters = host.members().voters().stream().map(NodeId::name).toList();
-    List<Agreed> agreed = new ArrayList<>();
+    if (!agreed.isEmpty() && !agreed.getLast().head.head().epoch().equals(own.head.epoch())) {
+      agreed = List.of();
+    }
+    if (isWanted && !hasSaidWanted && own.signers == null && !rounds.isEmpty()) {
+      rounds.lastEntry().getValue().isAsked = true;
+    }
     for (Round round : rounds.values()) {
-      if (round.head.head().epoch().equals(own.head.epoch()) && confirm(round, own)) {
-        if (round.isAsked || (isWanted && !hasSaidWanted && own.signers == null)) {
+      if ((round.isAsked || !round.isListed())
+          && round.head.head().epoch().equals(own.head.epoch())
+          && confirm(round, own)) {
+        if (round.isAsked) {
           sign(round, false);
         }
-        if (isSettled(round, voters, nowNanos)) {
-          agreed.add(new Agreed(round.head, round.isForNotaries));
+        if (!round.isListed() && isSettled(round, voters, nowNanos)) {
+          list(round);
         }
       }
     }
-    agreed.sort(
-        Comparator.comparing((Agreed each) -> each.head.head().id())
-            .thenComparingLong(each -> each.head.tree().size()));
     return agreed;
+  }
+
+  private void list(Round round) {
+    round.listed = new Agreed(round.head, round.isForNotaries);
+    List<Agreed> all = new ArrayList<>(agreed);
+    int place = all.size();
+    while (place > 0 && BY_AGE.compare(all.get(place - 1).head, round.head) > 0) {
+      place--;
+    }
+    all.add(place, round.listed);
+    agreed = List.copyOf(all.subList(Math.max(0, all.size() - MOST_HEADS), all.size()));
   }
 
   private void take(String from, Peer.Countersigned message) {
