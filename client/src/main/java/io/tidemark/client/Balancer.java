@@ -3,6 +3,7 @@ package io.tidemark.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.wire.v1.Leadership;
 import java.util.ArrayList;
@@ -44,6 +45,11 @@ final class Balancer {
 
   /** A smaller difference in load, which runs from 0 to 100, is not worth a move. */
   private static final int LOAD_SLACK = 10;
+
+  /** A wait that is this much longer than a neighbour's weighs as much as one point of load. */
+  private static final int MICROS_PER_LOAD = 150;
+
+  private static final int MOST_SLOWNESS = 30;
 
   /** Fewer unanswered writes than this are no backlog, and are better off sharing messages. */
   private static final int SPREAD_WRITES = 32;
@@ -211,7 +217,7 @@ final class Balancer {
     }
     int load = current.leadership().getLoad();
     if (asked != null && asked.leadershipAtNanos() > askedAtNanos) {
-      int gain = load - asked.leadership().getLoad();
+      int gain = gain(current.leadership(), asked.leadership());
       if (best.contains(asked) && gain > LOAD_SLACK && random.nextDouble() * 2 * load < gain) {
         home = asked;
       }
@@ -222,6 +228,18 @@ final class Balancer {
       askedAtNanos = alarm.now();
       asked.ping();
     }
+  }
+
+  /**
+   * How much less busy another node is, in points of load. A slower node counts as busier, since its
+   * load does not show what its host withholds, or what its network costs.
+   */
+  private static int gain(Leadership from, Leadership to) {
+    boolean timed = from.getWaitMicros() > 0 && to.getWaitMicros() > 0;
+    int slowness = timed ? (from.getWaitMicros() - to.getWaitMicros()) / MICROS_PER_LOAD : 0;
+    return from.getLoad()
+        - to.getLoad()
+        + Ints.constrainToRange(slowness, -MOST_SLOWNESS, MOST_SLOWNESS);
   }
 
   /** The link for the next write, or null if it has to wait. */
@@ -263,7 +281,7 @@ final class Balancer {
   }
 
   /**
-   * The nearest follower beyond the best that is less busy than the home, and has room. A detour
+   * A follower of the next nearest region that is less busy than the home, and has room. A detour
    * costs a write less than a backlog does, as when one follower is left for a whole region. The
    * leader serves so only if there is no such follower, and while it has cores to spare.
    */
@@ -275,7 +293,7 @@ final class Balancer {
     askFartherAtNanos = ask ? alarm.now() + REBALANCE_NANOS : askFartherAtNanos;
     Link nearest = null;
     Link leader = null;
-    boolean anyFollower = false;
+    long leastTripNanos = Long.MAX_VALUE;
     for (Link link : nodes.links()) {
       if (!link.isUsable() || best.contains(link)) {
         continue;
@@ -283,7 +301,9 @@ final class Balancer {
       if (ask) {
         link.ping();
       }
-      anyFollower |= isFollower(link);
+      if (isFollower(link)) {
+        leastTripNanos = Math.min(leastTripNanos, link.roundTripNanos());
+      }
       if (!isFollower(link)) {
         leader = homeLoad >= Link.FULL_LOAD && takesMore(link, LEADER_LOAD) ? link : null;
       } else if (takesMore(link, homeLoad - LOAD_SLACK)
@@ -291,7 +311,12 @@ final class Balancer {
         nearest = link;
       }
     }
-    return anyFollower ? nearest : leader;
+    if (leastTripNanos == Long.MAX_VALUE) {
+      return leader;
+    }
+    return nearest != null && nearest.roundTripNanos() <= leastTripNanos + NEAR_NANOS
+        ? nearest
+        : null;
   }
 
   private boolean takesMore(Link link, int belowLoad) {

@@ -234,6 +234,10 @@ final class ModelCluster implements Environment {
       leadership = leadership.toBuilder().setLoad(load).build();
     }
 
+    void reportWait(int micros) {
+      leadership = leadership.toBuilder().setWaitMicros(micros).build();
+    }
+
     private void unlessStalled(Runnable task) {
       if (stalled) {
         held.add(task);

@@ -370,6 +370,34 @@ class SchedulingTest {
     }
   }
 
+  @Test
+  void clientsLeaveANodeThatIsSlowerThoughItIsNoBusier() {
+    var clients = hundredClients();
+    near.forEach(node -> node.reportLoad(40));
+    near.getFirst().reportWait(32_000);
+    near.getLast().reportWait(27_000);
+
+    writeInRounds(clients, 60, 250);
+
+    assertThat(near.getFirst().requests).hasSizeLessThan(10);
+  }
+
+  @Test
+  void aBacklogOverflowsNoFartherThanTheNextRegion() {
+    Node farthest = cluster.add("n5", "south", 32);
+    for (Node node : near) {
+      node.serviceNanos = MILLISECONDS.toNanos(1);
+      node.windowBytes = 100_000;
+      node.reportLoad(60);
+    }
+    far.reportLoad(55);
+    warmUp(cluster.client());
+
+    var _ = offer(4, 1500);
+
+    assertThat(farthest.requests).isEmpty();
+  }
+
   /** Has each client write once in each round, and leaves the last round in the nodes' lists. */
   private void writeInRounds(List<TidemarkClient> clients, int rounds, long millis) {
     for (int round = 0; round < rounds; round++) {

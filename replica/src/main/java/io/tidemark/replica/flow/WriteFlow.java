@@ -23,6 +23,9 @@ public interface WriteFlow {
   /** For how much of the time this node has lately been sequencing. Zero unless it leads. */
   int sequencerPercent();
 
+  /** Since the node started. It is up to a few milliseconds old. */
+  CommitWaits commitWaits();
+
   /** How many writes wait for their turn. */
   int waiting();
 

@@ -3,6 +3,7 @@ package io.tidemark.replica.propose;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.Replica;
+import io.tidemark.replica.flow.CommitWaits;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.Lag;
@@ -133,6 +134,7 @@ public final class Proposer implements WriteFlow {
   private volatile boolean saturated;
   private volatile boolean leadsAndServesMany;
   private volatile long leastCommitNanos;
+  private volatile CommitWaits commitWaits = CommitWaits.NONE;
 
   /** Whether a write is likely to wait for this node's own status, and not the leader's word. */
   private volatile boolean watching;
@@ -259,6 +261,11 @@ public final class Proposer implements WriteFlow {
   @Override
   public int sequencerPercent() {
     return replica.replicaStatus().leading() ? replica.busyPercent() : 0;
+  }
+
+  @Override
+  public CommitWaits commitWaits() {
+    return commitWaits;
   }
 
   @Override
@@ -420,6 +427,7 @@ public final class Proposer implements WriteFlow {
     writeQueue.noteLate(nowNanos);
     electionBacklog.update(contact, writeQueue);
     saturated = !electionBacklog.waitsForLeader() && writeQueue.hasLateStart(nowNanos);
+    commitWaits = writeQueue.commitWaits();
     leastCommitNanos = writeQueue.leastCommitNanos();
     inflight.askAgainIfDue();
     gates.sample(

@@ -1,6 +1,7 @@
 package io.tidemark.replica.propose;
 
 import io.tidemark.replica.flow.FairQueue;
+import io.tidemark.replica.flow.CommitWaits;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.LeastDelay;
@@ -61,6 +62,8 @@ final class WriteQueue {
   private long chargedBytes;
   private long resultBytes;
   private int underWay;
+  private long commits;
+  private long commitWaitNanos;
 
   /** How many of the waiting writes are confined to one term. */
   private int confined;
@@ -219,10 +222,16 @@ final class WriteQueue {
    * serve in order of arrival, so a flood that queued there would delay everybody.
    */
   void committed(Submission write, long now) {
+    commits++;
+    commitWaitNanos += now - write.submittedNanos;
     long delayNanos = Math.max(1, now - write.startedNanos);
     write.share.allowance =
         leastCommit.nextLimit(
             write.share.allowance, Share.QUEUED_WRITES, write.startedAmong, delayNanos, now);
+  }
+
+  CommitWaits commitWaits() {
+    return new CommitWaits(commits, commitWaitNanos);
   }
 
   /** What a commit takes from here when nothing queues. Zero until this term has had one. */

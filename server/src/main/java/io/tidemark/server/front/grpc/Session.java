@@ -15,6 +15,7 @@ import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
+import io.tidemark.wire.v1.Leadership;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -53,7 +54,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   private boolean welcomeDue = true;
   private boolean leadershipDue = true;
   private long pong;
-  private int toldLoad;
+  private Leadership told = Leadership.getDefaultInstance();
 
   private boolean paused;
   private long pausedNanos;
@@ -318,9 +319,9 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
       message.setWelcome(sessions.welcome(caller().principal()));
     }
     // A new load is not worth a message of its own, which would go to every session at once.
-    if (leadershipDue || toldLoad != sessions.load()) {
+    if (leadershipDue || !sessions.isAsBusyAs(told)) {
       sessions.describeLeadership(message.setPong(pong));
-      toldLoad = message.getLeadership().getLoad();
+      told = message.getLeadership();
     }
     welcomeDue = false;
     leadershipDue = false;

@@ -37,6 +37,7 @@ public final class Sessions {
   private final Revocations revocations;
   private final Set<Session> open = ConcurrentHashMap.newKeySet();
   private final LoadGauge load = new LoadGauge(Runtime.getRuntime().availableProcessors());
+  private final WaitGauge wait = new WaitGauge();
   private List<Replica> members;
   private Set<String> revoked;
   private @Nullable Ancestry ancestry;
@@ -82,6 +83,7 @@ public final class Sessions {
    */
   public void refresh() {
     load.sample(ProcessUsage.cpuNanos(), replica.writeFlow().sequencerPercent(), System.nanoTime());
+    wait.sample(replica.writeFlow().commitWaits());
     open.forEach(Session::endIfShutOut);
     List<Replica> now = members();
     Set<String> revokedNow = revocations.keys();
@@ -106,7 +108,12 @@ public final class Sessions {
     return replica.writeFlow().gates();
   }
 
-  int load() {
+  /** Whether the load and the wait are still as a session has been told. */
+  boolean isAsBusyAs(Leadership told) {
+    return told.getLoad() == load() && told.getWaitMicros() == wait.micros();
+  }
+
+  private int load() {
     // A node can be short of speed with cores to spare, as when its host withholds them.
     return replica.writeFlow().isSaturated() ? 100 : load.percent();
   }
@@ -148,7 +155,7 @@ public final class Sessions {
   void describeLeadership(ServerMessage.Builder message) {
     message
         .setCommitted(Wire.version(replica.replicaStatus().committed()))
-        .setLeadership(leadership().toBuilder().setLoad(load()));
+        .setLeadership(leadership().toBuilder().setLoad(load()).setWaitMicros(wait.micros()));
   }
 
   private List<Replica> members() {
