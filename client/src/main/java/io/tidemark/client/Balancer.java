@@ -151,7 +151,10 @@ final class Balancer {
       lateHome = null;
     }
     if (home == null || joining || !best.contains(home)) {
-      home = best.get(random.nextInt(best.size()));
+      int drawn = random.nextInt(best.size());
+      // A node that has only led so far has not compiled the code that serves clients.
+      boolean isCold = isCatchingUp() && best.get(drawn).name().equals(nodes.formerLeader());
+      home = best.get((drawn + (isCold ? 1 : 0)) % best.size());
       home = isFollower(home) ? home : best.get(0);
     }
   }
@@ -231,8 +234,8 @@ final class Balancer {
   }
 
   /**
-   * How much less busy another node is, in points of load. A slower node counts as busier, since its
-   * load does not show what its host withholds, or what its network costs.
+   * How much less busy another node is, in points of load. A slower node counts as busier, since
+   * its load does not show what its host withholds, or what its network costs.
    */
   private static int gain(Leadership from, Leadership to) {
     boolean timed = from.getWaitMicros() > 0 && to.getWaitMicros() > 0;

@@ -35,7 +35,7 @@ final class Nodes {
   private long incarnation;
   private long term = -1;
   private long electedAtNanos;
-  private boolean changedLeader;
+  private String formerLeader = "";
   private String leader = "";
 
   Nodes(Settings settings, BiFunction<String, @Nullable URI, Link> newLink) {
@@ -70,7 +70,12 @@ final class Nodes {
 
   /** Whether the client knew another leader, or another term, before that one. */
   boolean hasChangedLeader() {
-    return changedLeader;
+    return !formerLeader.isEmpty();
+  }
+
+  /** The leader that the client knew before that one, or empty. */
+  String formerLeader() {
+    return formerLeader;
   }
 
   /** Empty until a node has named one. */
@@ -84,7 +89,7 @@ final class Nodes {
     if (leadership.getLeader().isEmpty() || leadership.getTerm() <= term) {
       return false;
     }
-    changedLeader = !leader.isEmpty();
+    formerLeader = leader;
     term = leadership.getTerm();
     leader = leadership.getLeader();
     electedAtNanos = nowNanos;

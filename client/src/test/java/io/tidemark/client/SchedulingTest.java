@@ -442,6 +442,20 @@ class SchedulingTest {
   }
 
   @Test
+  void aLeaderThatHasHandedOverGetsNoneOfItsSuccessorsClientsAtOnce() {
+    Node former = cluster.add("n5", "west", 1);
+    List<Node> all = List.of(former, leader, far, near.getFirst(), near.getLast());
+    all.forEach(node -> node.announce(2, former.name));
+    var clients = hundredClients();
+
+    all.forEach(node -> node.announce(3, near.getFirst().name));
+    writeInRounds(clients, 4, 50);
+
+    assertThat(former.requests).isEmpty();
+    assertThat(near.getLast().requests).hasSize(100);
+  }
+
+  @Test
   void aNewLeaderWithOneNeighbourKeepsItsClients() {
     var clients = hundredClients();
 

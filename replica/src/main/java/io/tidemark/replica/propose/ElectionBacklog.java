@@ -17,6 +17,12 @@ final class ElectionBacklog {
   /** Writes that the last leader left unanswered return to the queue only after a while. */
   private static final long SHORTEST_NANOS = 500_000_000;
 
+  /** A node whose oldest write has waited this long uses all of its credit. */
+  private static final double URGENT_NANOS = 900_000_000;
+
+  private static final double LEAST_CREDIT_SHARE = 0.125;
+
+  private long waitedNanos;
   private boolean hasHadLeader;
   private boolean waitsForLeader;
   private long electedNanos = Long.MIN_VALUE / 2;
@@ -25,6 +31,16 @@ final class ElectionBacklog {
   /** Any thread may ask. */
   boolean isOn() {
     return on;
+  }
+
+  /**
+   * The part of its credit that this node uses. The leader grants every node the same, so one with
+   * a short backlog holds back, and the leader's time goes to the oldest writes of the cluster.
+   */
+  long usable(long credit) {
+    double urgency = waitedNanos / URGENT_NANOS;
+    double share = on ? Math.clamp(urgency * urgency, LEAST_CREDIT_SHARE, 1) : 1;
+    return (long) Math.ceil(credit * share);
   }
 
   void onNewLeader(long nowNanos) {
@@ -39,7 +55,9 @@ final class ElectionBacklog {
   void update(LeaderContact contact, WriteQueue queue) {
     boolean isLost = !contact.hasLeader() || contact.isSilentFor(SILENCE_NANOS);
     long sinceNanos = contact.nowNanos() - electedNanos;
-    boolean goesOn = on && sinceNanos < (queue.hasLateWrites() ? LONGEST_NANOS : SHORTEST_NANOS);
+    waitedNanos = on ? queue.longestWaitNanos(contact.nowNanos()) : 0;
+    boolean stands = waitedNanos > WriteQueue.LATE_NANOS;
+    boolean goesOn = on && sinceNanos < (stands ? LONGEST_NANOS : SHORTEST_NANOS);
     on = isLost || goesOn;
     waitsForLeader = isLost || (goesOn && queue.lacksCredit());
   }

@@ -1,7 +1,7 @@
 package io.tidemark.replica.propose;
 
-import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.replica.flow.CommitWaits;
+import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.LeastDelay;
@@ -41,7 +41,7 @@ final class WriteQueue {
   /** A run that took longer was more likely held up than at work. */
   private static final int MOST_TURNS = 40;
 
-  private static final long LATE_NANOS = 20_000_000;
+  static final long LATE_NANOS = 20_000_000;
 
   /** An identity is alone once no other has started a write for this long. */
   private static final long ALONE_NANOS = 1_000_000_000;
@@ -99,7 +99,7 @@ final class WriteQueue {
   }
 
   void setCredit(long bytes) {
-    credit = bytes;
+    credit = electionBacklog.usable(bytes);
   }
 
   /** Forgets the last leader's credit, and what was learnt about the way to it. */
@@ -132,9 +132,11 @@ final class WriteQueue {
     return queue.has((share, next) -> share.late && (lacksCredit() || mayLeave(share, next)));
   }
 
-  /** Whether a queue stands, for any reason. */
-  boolean hasLateWrites() {
-    return queue.has((share, _) -> share.late);
+  /** For how long the oldest write has waited, or zero if none does. */
+  long longestWaitNanos(long now) {
+    long[] longest = {0};
+    queue.forEachLine((write, _) -> longest[0] = Math.max(longest[0], now - write.submittedNanos));
+    return longest[0];
   }
 
   /** Takes the next write that may run. */
@@ -313,7 +315,7 @@ final class WriteQueue {
   }
 
   private Gate gateBefore(Share share, Submission next) {
-    if (share.chargedBytes >= credit - chargedBytes) {
+    if (share.chargedBytes >= credit - chargedBytes && (lacksCredit() || !electionBacklog.isOn())) {
       return Gate.CREDIT;
     }
     // Twice what is free, so that an identity's blocked procedure leaves it room for its others.
