@@ -683,6 +683,7 @@ paths:
                 properties:
                   message: {type: string}
                   generation: {type: integer, description: Only of use after a change of members.}
+                  note: {type: string, description: Empty for these requests.}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/recover:

@@ -243,16 +243,8 @@ public final class Nodes implements AutoCloseable {
    * carry addresses, since a node still runs release 0.2.0.
    */
   public boolean announce(AddressBook.Listing change) {
-    var call =
-        Call.newBuilder()
-            .setProcedure(NodeRegister.LIST_NODE)
-            .setArguments(Wire.bytes(Json.write(change)));
-    var request = WriteRequest.newBuilder().setCall(call).build();
     try {
-      WriteReply reply;
-      do {
-        reply = commit("the node's address", _ -> true, leader -> leader.write(request));
-      } while (Wire.status(reply.getStatus()) != TxStatus.COMMITTED);
+      call("the node's address", NodeRegister.LIST_NODE, change);
       return true;
     } catch (StatusRuntimeException e) {
       Status.Code code = e.getStatus().getCode();
@@ -261,6 +253,17 @@ public final class Nodes implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  /** Calls a procedure that may be repeated, until the call is Committed. */
+  public void call(String what, String procedure, Object arguments) {
+    var call =
+        Call.newBuilder().setProcedure(procedure).setArguments(Wire.bytes(Json.write(arguments)));
+    var request = WriteRequest.newBuilder().setCall(call).build();
+    WriteReply reply;
+    do {
+      reply = commit(what, _ -> true, leader -> leader.write(request));
+    } while (Wire.status(reply.getStatus()) != TxStatus.COMMITTED);
   }
 
   @Override

@@ -10,9 +10,12 @@ import io.tidemark.cli.ledger.LedgerCommand;
 import io.tidemark.cli.operate.ArchiveCommand;
 import io.tidemark.cli.operate.BackupCommand;
 import io.tidemark.cli.operate.CertCommand;
+import io.tidemark.cli.operate.DrainCommand;
+import io.tidemark.cli.operate.FailoverCommand;
 import io.tidemark.cli.operate.FoundCommand;
 import io.tidemark.cli.operate.InitCommand;
 import io.tidemark.cli.operate.KeyCommand;
+import io.tidemark.cli.operate.LeaderRegionCommand;
 import io.tidemark.cli.operate.MemberCommand;
 import io.tidemark.cli.operate.ReplaceCommand;
 import io.tidemark.cli.operate.RestoreCommand;
@@ -106,6 +109,9 @@ public final class Main {
           CertCommand.class,
           KeyCommand.class,
           ReplaceCommand.class,
+          LeaderRegionCommand.class,
+          DrainCommand.class,
+          FailoverCommand.class,
           MemberCommand.class,
           BackupCommand.class,
           RestoreCommand.class,

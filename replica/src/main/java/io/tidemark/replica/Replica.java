@@ -7,6 +7,7 @@ import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.LeadPreference;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.Floor;
@@ -387,6 +388,11 @@ public final class Replica {
     @Override
     public Duration reconnectTime() {
       return environment.reconnectTime();
+    }
+
+    @Override
+    public LeadPreference leadPreference() {
+      return environment.leadPreference();
     }
 
     @Override

@@ -162,7 +162,11 @@ final class MemberFiles {
       // An addition that was interrupted leaves one that the register does not list.
       register.note(cert, State.REPLACED);
     }
-    for (Entry entry : register.unrevokedOf(new Principal(name, Role.NODE))) {
+    revoke(register.unrevokedOf(new Principal(name, Role.NODE)), register, nodes);
+  }
+
+  static void revoke(List<Entry> certificates, Register register, Nodes nodes) throws IOException {
+    for (Entry entry : certificates) {
       try {
         nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
       } catch (NotArchivedException e) {

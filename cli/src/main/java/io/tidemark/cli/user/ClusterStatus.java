@@ -38,6 +38,8 @@ record ClusterStatus(
     @Nullable String limitedBy,
     @Nullable StopStatus stop,
     @Nullable String leader,
+    @Nullable String leaderRegion,
+    List<String> drained,
     long term,
     TxId committed,
     long pending,
@@ -167,6 +169,8 @@ record ClusterStatus(
         stop != null ? stop.reason() : behindArchive.orElse(orNull(best.getLimitedBy())),
         stop,
         orNull(best.getLeader()),
+        orNull(best.getLeaderRegion()),
+        best.getDrainedList(),
         best.getTerm(),
         Wire.txId(best.getCommitted()),
         best.getPending(),
@@ -198,7 +202,9 @@ record ClusterStatus(
             List.of("Survives", survives()),
             List.of("Limited by", Objects.requireNonNullElse(limitedBy, "nothing")),
             List.of("Disk", disk.text()),
-            List.of("Leader", Objects.requireNonNullElse(leader, "none") + ", term " + term),
+            List.of(
+                "Leader",
+                Objects.requireNonNullElse(leader, "none") + ", term " + term + placement()),
             List.of("Committed", committed + ", with " + pending + " pending"),
             List.of("Time", time == null ? "unknown" : time.text()),
             List.of("Archive", archive == null ? "none" : archive.text()),
@@ -321,5 +327,11 @@ record ClusterStatus(
 
   private static @Nullable String orNull(String text) {
     return text.isEmpty() ? null : text;
+  }
+
+  private String placement() {
+    var text = new StringBuilder(leaderRegion == null ? "" : "; " + leaderRegion + " should lead");
+    drained.forEach(node -> text.append("; ").append(node).append(" is drained"));
+    return text.toString();
   }
 }

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
       RecoverCommand.RISK
     })
 public final class RecoverCommand extends ClientCommand {
-  static final String RISK =
+  public static final String RISK =
       "You vouch that one of the named nodes holds every Committed write. If none does, Committed"
           + " writes may be lost. Shut the missing members out first, and name all of the others.";
 

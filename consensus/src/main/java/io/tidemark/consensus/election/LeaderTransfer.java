@@ -5,6 +5,7 @@ import io.tidemark.consensus.contact.Health;
 import io.tidemark.consensus.contact.Roster;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.LeadPreference;
 import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Message.Handover;
 import io.tidemark.consensus.replication.Followers;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a leader hands over, and to whom: at an operator's request, when its own disk or
  * store has stalled or it is stopping, when it is slow and another member is not, or when another
- * member is clearly nearer to a majority.
+ * member is preferred by the operator or clearly nearer to a majority.
  *
  * <p>It hands over only once every entry is committed. Followers that are cut off then keep a lease
  * on nothing that could turn Invalid, so the voters need not wait for the leases to run out. The
@@ -54,6 +55,7 @@ public final class LeaderTransfer {
   private final Followers followers;
   private final LinkCollapse collapse;
 
+  private LeadPreference preference;
   private @Nullable Attempt attempt;
   private @Nullable Progress requested;
   private long requestedUntil;
@@ -89,7 +91,11 @@ public final class LeaderTransfer {
     this.followers = followers;
     collapse = new LinkCollapse(timing, followers, now);
 
-    stayUntil = pinned ? now + timing.pin() : now;
+    preference = host.leadPreference();
+    stayUntil =
+        pinned && !preference.drained().contains(state.origin().member())
+            ? now + timing.pin()
+            : now;
     wellPlacedAt = now;
     reviewedAt = now;
     linkKeptUpAt = now;
@@ -213,7 +219,7 @@ public final class LeaderTransfer {
     followers.all().stream()
         .filter(follower -> !follower.isSlow() && isWorthAPause(follower, now))
         .filter(follower -> follower.contact().distance(now) < Contact.FAR)
-        .min(Comparator.comparingLong(follower -> follower.contact().distance(now)))
+        .min(bestFirst(now))
         .ifPresent(best -> begin(best, Cause.SLOW, "its own " + slowPart + " is slow", now));
     return attempt != null;
   }
@@ -238,19 +244,29 @@ public final class LeaderTransfer {
     if (beginRequested(now) || beginIfSlow(now)) {
       return;
     }
+    if (!preference.equals(host.leadPreference())) {
+      preference = host.leadPreference();
+      stayUntil = now; // The operator's later wish outranks an earlier transfer.
+    }
     String mustGo = reasonToGo();
     Progress best =
         followers.all().stream()
             .filter(follower -> follower.couldLead(now))
             .filter(follower -> mustGo != null || follower.contact().steady(now))
-            .min(Comparator.comparingLong(follower -> follower.contact().distance(now)))
+            .min(bestFirst(now))
             .orElse(null);
     if (best != null && mustGo != null) {
       begin(best, Cause.OTHER, mustGo, now);
-    } else if (best == null || now < stayUntil || !clearlyNearer(best, now)) {
+    } else if (best == null || now < stayUntil || !isBetterPlaced(best, now)) {
       wellPlacedAt = now;
     } else if (now - wellPlacedAt >= timing.settle()) {
-      begin(best, Cause.OTHER, "that is nearer to a majority", now);
+      begin(
+          best,
+          Cause.OTHER,
+          rankOf(best, now) < ownRank()
+              ? "the operator prefers it"
+              : "that is nearer to a majority",
+          now);
     }
   }
 
@@ -259,6 +275,28 @@ public final class LeaderTransfer {
       return "it is stopping";
     }
     return health.holdsUpWrites() ? "its storage has stalled" : null;
+  }
+
+  private Comparator<Progress> bestFirst(long now) {
+    return Comparator.<Progress>comparingInt(follower -> rankOf(follower, now))
+        .thenComparingLong(follower -> follower.contact().distance(now));
+  }
+
+  /** No preference draws the lead to a member that is slow, or was passed over for that. */
+  private int rankOf(Progress follower, long now) {
+    boolean isUnfit = follower.isSlow() || follower.contact().distance(now) >= Contact.FAR;
+    return isUnfit && !preference.equals(LeadPreference.NONE)
+        ? Integer.MAX_VALUE
+        : preference.rankOf(follower.name());
+  }
+
+  private int ownRank() {
+    return preference.rankOf(state.origin().member());
+  }
+
+  private boolean isBetterPlaced(Progress follower, long now) {
+    int rank = rankOf(follower, now);
+    return rank == ownRank() ? clearlyNearer(follower, now) : rank < ownRank();
   }
 
   private boolean clearlyNearer(Progress follower, long now) {

@@ -56,6 +56,11 @@ public interface Host {
     return Set.of();
   }
 
+  /** Where the operator wants the leader. */
+  default LeadPreference leadPreference() {
+    return LeadPreference.NONE;
+  }
+
   /** What this node knows of the archive. It is asked at every step. */
   default ArchiveEvidence archive() {
     return ArchiveEvidence.NONE;

@@ -2,6 +2,7 @@ package io.tidemark.replica.host;
 
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.LeadPreference;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.LogReader;
@@ -77,6 +78,9 @@ public interface Environment {
   boolean canReadLog();
 
   Set<NodeId> knownMachines();
+
+  /** Where the operator wants the leader, as far as this node has heard. */
+  LeadPreference leadPreference();
 
   /** How far the node's time may be off: for ever until it has heard a majority's wall clocks. */
   Duration clockDoubt();

@@ -20,6 +20,7 @@ import io.tidemark.server.front.http.HttpApi;
 import io.tidemark.server.front.loop.Beat;
 import io.tidemark.server.front.loop.Loops;
 import io.tidemark.server.front.operation.AuditedRequests;
+import io.tidemark.server.front.operation.EventReaders;
 import io.tidemark.server.front.operation.FeedTicker;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
@@ -157,6 +158,7 @@ public final class Front implements AutoCloseable {
       front.every(Duration.ofMillis(250), front.sessions::refresh);
       front.every(Duration.ofMillis(100), front.sessions::pushSignedHeads);
       front.every(Duration.ofSeconds(1), front.statuses::sampleDisk);
+      front.every(EventReaders.SAMPLE_PERIOD, front.statuses::sampleCommits);
       front.every(PendingAge.PERIOD, front.statuses::samplePending);
       front.clientPort.start().join();
       front.operationsPort.start().join();

@@ -113,9 +113,16 @@ public final class Probes {
                 .orElseGet(() -> new Check(check.label(), false, "unknown without the core")));
       }
     }
+    if (status.filter(Probes::isDrained).isPresent()) {
+      checks.add(new Check("in_service", false, "an admin has drained this node"));
+    }
     Instant expiry = certificateExpiry.get();
     checks.add(new Check("certificate", Instant.now().isBefore(expiry), "expired at " + expiry));
     return verdict(checks);
+  }
+
+  private static boolean isDrained(NodeStatus own) {
+    return own.getDrainedList().contains(own.getNode()) && !own.getLeader().equals(own.getNode());
   }
 
   private static Check outcome(ReadyCheck check, NodeStatus status) {

@@ -138,7 +138,7 @@ final class Assembly implements AutoCloseable {
       List<Application> builtIn = new ArrayList<>(applications.builtIn().applications());
       builtIn.add(new HotKeysQuery(monitor.hotKeys()));
       builtIn.add(new AdvanceTime(clock.ledger()));
-      builtIn.add(new NodeRegister(config.incarnation()));
+      builtIn.add(new NodeRegister(() -> this.config));
       var catalog = new DeployedCatalogs(store, builtIn, applications);
       revocations = new Revocations(store, catalog.builtIn());
       keptRevocations = new KeptRevocations(dataFolder, revocations);
@@ -151,7 +151,7 @@ final class Assembly implements AutoCloseable {
       members =
           storage.log().log().members().latest().orElse(Membership.founders(config.memberNames()));
       sharedPins = new SharedPins(peers, history);
-      placing = new Placing(store, addresses, peers);
+      placing = new Placing(() -> this.config, store, addresses, peers);
       own(new DutyLoop("placing", placing::check, onFailure)).start();
       own(new Timekeeper(config.name(), () -> members, clock, peers, onFailure));
       var running = new RunningClock(System::nanoTime);
@@ -243,6 +243,7 @@ final class Assembly implements AutoCloseable {
               replica,
               catalog,
               deploying::statuses,
+              placing::placement,
               procedureMeters,
               preparer,
               store,
@@ -398,6 +399,7 @@ final class Assembly implements AutoCloseable {
                 (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
                 repair::obstacle,
                 archive::evidence,
+                placing::preference,
                 onFailure));
     var replica =
         new Replica(

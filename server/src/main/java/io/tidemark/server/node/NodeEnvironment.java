@@ -4,6 +4,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.LeadPreference;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.DamagedLogException;
@@ -63,6 +64,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final String self;
   private final Storage storage;
   private final Peers peers;
+  private final Supplier<LeadPreference> leadPreference;
   private final Revocations revocations;
   private final CoreThread core;
   private final Proposing proposing;
@@ -86,7 +88,9 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       ObjLongConsumer<String> onCheckpointNeeded,
       Supplier<Optional<RepairObstacle>> repairObstacle,
       Supplier<ArchiveEvidence> archive,
+      Supplier<LeadPreference> leadPreference,
       Consumer<Throwable> onFailure) {
+    this.leadPreference = leadPreference;
     this.self = self;
     this.storage = storage;
     this.peers = peers;
@@ -243,6 +247,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   @Override
   public void checkpointNeeded(String source, long throughSeqno) {
     onCheckpointNeeded.accept(source, throughSeqno);
+  }
+
+  @Override
+  public LeadPreference leadPreference() {
+    return leadPreference.get();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tidemark.server.node;
 import com.google.protobuf.StringValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.host.LeadPreference;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
@@ -11,11 +12,13 @@ import io.tidemark.server.placement.AddressBook;
 import io.tidemark.server.placement.KnownAddresses;
 import io.tidemark.server.placement.KnownAddresses.Edition;
 import io.tidemark.server.placement.NodeRegister;
+import io.tidemark.server.placement.Placement;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +33,12 @@ final class Placing {
   private final Store store;
   private final KnownAddresses addresses;
   private final Messages<StringValue> messages;
+  private final Supplier<NodeConfig> config;
+  private volatile Placement placement = Placement.NONE;
+  private volatile LeadPreference preference = LeadPreference.NONE;
 
-  Placing(Store store, KnownAddresses addresses, Peers peers) {
+  Placing(Supplier<NodeConfig> config, Store store, KnownAddresses addresses, Peers peers) {
+    this.config = config;
     this.store = store;
     this.addresses = addresses;
     messages =
@@ -41,9 +48,19 @@ final class Placing {
             (_, said) -> addresses.offer(Edition.parse(said.getValue())));
   }
 
+  Placement placement() {
+    return placement;
+  }
+
+  LeadPreference preference() {
+    return preference;
+  }
+
   /** Reads the state, and returns the nanoseconds until it is to be called again. */
   long check() {
     try (Snapshot committed = store.committedSnapshot()) {
+      placement = NodeRegister.placement(committed, config.get().incarnation());
+      preference = placement.preferenceAmong(config.get().members());
       AddressBook book = NodeRegister.addresses(committed);
       if (!book.equals(addresses.newest().book())) {
         addresses.offer(new Edition(NodeRegister.writerOfAddresses(committed), book));

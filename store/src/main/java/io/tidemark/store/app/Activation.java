@@ -12,6 +12,7 @@ import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.txn.StoredTransaction;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How an admin uploads or asks for a version, or drops a table. The log records who did. */
@@ -56,6 +57,12 @@ public final class Activation implements Application {
   @Override
   public String name() {
     return "sys";
+  }
+
+  /** The audit trail has the version's row, which names every piece. */
+  @Override
+  public Set<String> unaudited() {
+    return Set.of(PUT_PIECE);
   }
 
   @Override

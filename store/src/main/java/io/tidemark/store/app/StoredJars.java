@@ -1,5 +1,7 @@
 package io.tidemark.store.app;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
@@ -11,7 +13,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.app.StoredVersion.StoredJar;
 import io.tidemark.store.txn.StoredTransaction;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -61,7 +63,7 @@ public final class StoredJars {
   public static void putVersion(StoredTransaction tx, StoredVersion version) {
     long bytes = 0;
     for (StoredJar jar : version.jars()) {
-      bytes += read(tx, jar).length();
+      bytes += check(tx, jar);
       Limits.require("the size of a version's jars", bytes, VERSION_BYTES);
     }
     Set<String> loose = dropOldVersions(tx);
@@ -92,21 +94,34 @@ public final class StoredJars {
 
   /** Puts a jar together, and refuses it unless it has its hash. */
   public static Bytes read(Reader state, StoredJar jar) {
-    var joined = new ByteArrayOutputStream();
+    var joined = ByteBuffer.allocate(check(state, jar));
+    jar.pieces().forEach(hash -> joined.put(piece(state, hash).array()));
+    return Bytes.wrap(joined.array());
+  }
+
+  /** Returns the jar's size. It holds one piece at a time, as a jar is large for a node's heap. */
+  private static int check(Reader state, StoredJar jar) {
+    Hasher hasher = Hashing.sha256().newHasher();
+    int size = 0;
     for (String hash : jar.pieces()) {
-      Bytes piece = state.get(PIECES, Bytes.utf8(hash));
-      if (piece == null) {
-        throw TidemarkException.badRequest("the piece " + Bytes.utf8(hash) + " is missing");
-      }
-      Limits.require("the size of a jar", (long) joined.size() + piece.length(), VERSION_BYTES);
-      joined.writeBytes(piece.array());
+      Bytes piece = piece(state, hash);
+      size += piece.length();
+      Limits.require("the size of a jar", size, VERSION_BYTES);
+      hasher.putBytes(piece.array());
     }
-    Bytes whole = Bytes.wrap(joined.toByteArray());
-    if (!StoredVersion.hashOf(whole).equals(jar.hash())) {
+    if (!hasher.hash().toString().equals(jar.hash())) {
       throw TidemarkException.badRequest(
           "the pieces do not make the jar " + Bytes.utf8(jar.hash()));
     }
-    return whole;
+    return size;
+  }
+
+  private static Bytes piece(Reader state, String hash) {
+    Bytes piece = state.get(PIECES, Bytes.utf8(hash));
+    if (piece == null) {
+      throw TidemarkException.badRequest("the piece " + Bytes.utf8(hash) + " is missing");
+    }
+    return piece;
   }
 
   /** Makes room for one more version, and returns the pieces of those that went. */

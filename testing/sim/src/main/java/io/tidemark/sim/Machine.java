@@ -3,6 +3,7 @@ package io.tidemark.sim;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.host.LeadPreference;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.Membership;
@@ -71,6 +72,9 @@ final class Machine {
   private int disksMade;
   private ArchiveEvidence archive = ArchiveEvidence.NONE;
   private int protocol = Membership.HEADS_PROTOCOL;
+
+  /** What a scenario has told this machine of where the leader should be. */
+  LeadPreference leadPreference = LeadPreference.NONE;
 
   Machine(Cluster cluster, NodeId id, int index) {
     this.cluster = cluster;

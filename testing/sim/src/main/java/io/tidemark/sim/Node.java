@@ -3,6 +3,7 @@ package io.tidemark.sim;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
+import io.tidemark.consensus.host.LeadPreference;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.LogReader;
@@ -415,6 +416,11 @@ final class Node implements Core {
     @Override
     public Duration clockDoubt() {
       return machine.clockDoubt();
+    }
+
+    @Override
+    public LeadPreference leadPreference() {
+      return machine.leadPreference;
     }
 
     @Override

@@ -132,6 +132,11 @@ public final class NodeStatuses {
     return shown.build();
   }
 
+  /** Call it every {@link EventReaders#SAMPLE_PERIOD}. */
+  public void sampleCommits() {
+    tally.eventReaders().noteCommitted(sources.replica().replicaStatus().committed().seqno());
+  }
+
   /** The status for this caller, with the traffic if it has asked. */
   NodeStatus answer(Principal caller, StatusRequest request, NodeStatus status) {
     NodeStatus.Builder shown = shownTo(caller, status).toBuilder();
@@ -140,6 +145,7 @@ public final class NodeStatuses {
           .getTrafficBuilder()
           .setBoot(startNanos)
           .addAllWaitBoundsMs(Waits.BOUNDS_MS)
+          .addAllEventReaders(tally.eventReaders().shownTo(caller))
           .addAllIdentities(tally.identities().shownTo(caller))
           .addAllProcedures(
               caller.role() == Role.MEMBER ? List.of() : sources.procedureMeters().counts());
@@ -197,6 +203,9 @@ public final class NodeStatuses {
             .setPins(pins.size())
             .addAllApplications(applications)
             .addAllUnmet(readiness.describe())
+            .setLeaderRegion(
+                Objects.requireNonNullElse(sources.placement().get().leaderRegion(), ""))
+            .addAllDrained(sources.placement().get().drained())
             .setCounters(counters(report.counters()));
 
     sources.archive().status().ifPresent(status::setArchive);

@@ -57,6 +57,8 @@ public final class Operations {
   private final Administration administration;
   private final Recoveries recoveries;
   private final OrderIntake orders;
+  private final String self;
+  private final EventReaders eventReaders;
   private volatile boolean stopping;
 
   public Operations(
@@ -74,6 +76,8 @@ public final class Operations {
     this.acts = acts;
     this.heads = heads;
     this.sources = sources;
+    this.self = config.get().name();
+    eventReaders = tally.eventReaders();
     this.orders = orders;
     this.revocations = sources.revocations();
     this.nodeStatuses = nodeStatuses;
@@ -141,7 +145,7 @@ public final class Operations {
   }
 
   public boolean takesWrites() {
-    return !stopping;
+    return !stopping && !sources.isDrained(self);
   }
 
   /** As {@link #handle}, for a request that another node has passed on. It checks the caller. */
@@ -170,7 +174,10 @@ public final class Operations {
 
   /** Like {@link #feed}, for an application's events. */
   public Source<EventPage> events(Caller caller, EventsRequest request) {
-    return FeedThreads.asSource(feeds.events(request, feedThreads(caller, Reading.WHOLE)));
+    return eventReaders.watch(
+        caller.principal(),
+        request.getApplication(),
+        FeedThreads.asSource(feeds.events(request, feedThreads(caller, Reading.WHOLE))));
   }
 
   private FeedThreads feedThreads(Caller caller, Reading reading) {

@@ -20,6 +20,7 @@ public final class RequestCounts {
   private final Map<OperationCase, Counter> requests = new EnumMap<>(OperationCase.class);
   private final Map<ErrorCode, Counter> failures = new EnumMap<>(ErrorCode.class);
   private final Counter admitted;
+  private final EventReaders eventReaders = new EventReaders(System::nanoTime);
   private final IdentityCounts identities = new IdentityCounts();
   private final InvalidReplies invalidReplies = new InvalidReplies(System::nanoTime);
   private final ClientExpiries expiries;
@@ -100,5 +101,9 @@ public final class RequestCounts {
 
   long failures(ErrorCode code) {
     return (long) Objects.requireNonNull(failures.get(code)).count();
+  }
+
+  EventReaders eventReaders() {
+    return eventReaders;
   }
 }

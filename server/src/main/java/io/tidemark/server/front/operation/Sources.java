@@ -7,6 +7,7 @@ import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.archive.ArchiveService;
 import io.tidemark.server.metrics.ProcedureMeters;
+import io.tidemark.server.placement.Placement;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.Engine;
@@ -24,6 +25,7 @@ public record Sources(
     ReplicaService replica,
     Catalogs catalog,
     Supplier<List<ApplicationStatus>> applications,
+    Supplier<Placement> placement,
     ProcedureMeters procedureMeters,
     Preparer preparer,
     Store store,
@@ -34,11 +36,17 @@ public record Sources(
     MajorityClock clock,
     ArchiveService archive)
     implements ReadSources {
+  /** Whether a node is drained. One that leads is not, since then no other voter could. */
+  boolean isDrained(String self) {
+    return placement.get().drained().contains(self) && !replica.replicaStatus().leading();
+  }
+
   Sources with(Preparer other) {
     return new Sources(
         replica,
         catalog,
         applications,
+        placement,
         procedureMeters,
         other,
         store,

@@ -19,6 +19,7 @@ import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.front.request.Caller;
+import io.tidemark.server.placement.Placement;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
@@ -187,6 +188,7 @@ class ReadsTest {
             replica,
             catalogs,
             null,
+            () -> Placement.NONE,
             null,
             preparer,
             store,

@@ -21,6 +21,7 @@ import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.front.admission.ReadingAccount;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.ReplyChannel;
+import io.tidemark.server.placement.Placement;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.TxBatch;
@@ -119,6 +120,7 @@ class TimeWaitsTest {
             replica,
             catalog,
             null,
+            () -> Placement.NONE,
             null,
             preparer,
             store,

@@ -1,0 +1,142 @@
+package io.tidemark.cli.operate;
+
+import io.tidemark.admin.Await;
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Nodes;
+import io.tidemark.cli.user.FolderOption;
+import io.tidemark.cli.user.RecoverCommand;
+import io.tidemark.wire.v1.Replica;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/**
+ * Leaves one region with all the voters, by the same steps as {@code recover} and {@code member}
+ * take. Each step looks at the cluster as it is, so the command can be repeated.
+ */
+@Command(
+    name = "failover",
+    description = "Make a standby region's nodes the voters, and remove all other voters for good.")
+public final class FailoverCommand implements Callable<Integer> {
+  @Mixin FolderOption folder = new FolderOption();
+  @Mixin AdminOption admin = new AdminOption();
+
+  @Parameters(index = "0", paramLabel = "REGION")
+  String region = "";
+
+  @Parameters(
+      index = "1..*",
+      paramLabel = "NODE=HOST[:PORT]",
+      description =
+          "If the majority is lost: empty machines in the region, to take lost voters' names.")
+  Map<String, String> standIns = new LinkedHashMap<>();
+
+  @Option(names = "--yes", description = "Without this, it only says what it would do.")
+  boolean yes;
+
+  @Option(
+      names = "--accept-risk",
+      description = "Needed, in place of --yes, if the majority is lost.")
+  boolean acceptRisk;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "For nodes to start, and to catch up. Default: ${DEFAULT-VALUE}.")
+  int seconds = 1800;
+
+  @Override
+  public Integer call() throws IOException {
+    if (folder.cluster().namesIn(region).isEmpty()) {
+      throw new IllegalArgumentException(
+          "there is no region %s, only %s".formatted(region, folder.cluster().regions()));
+    }
+    if (standIns.isEmpty()) {
+      moveVotes();
+      return 0;
+    }
+    if (!acceptRisk) {
+      throw new IllegalArgumentException(RecoverCommand.RISK + " Add --accept-risk to go on.");
+    }
+    new StandIns(folder, admin, Duration.ofSeconds(seconds)).recoverWith(region, standIns);
+    Unfinished.after("the cluster is recovered", this::moveVotes);
+    System.out.println(
+        "Only administrators may be served so far. Check 'tidemark scan sys.revoked', and then run 'tidemark cert confirm-revocations'.");
+    return 0;
+  }
+
+  private void moveVotes() throws IOException {
+    Inventory cluster = folder.cluster();
+    List<String> coming = cluster.namesIn(region);
+    List<String> voters;
+    List<String> going;
+    try (var nodes = admin.connect(cluster)) {
+      voters = votersOf(nodes);
+      new MemberFiles(cluster, folder.path()).requireCurrent(nodes, "");
+      going = new ArrayList<>(voters);
+      going.removeAll(coming);
+      if (!yes && !acceptRisk) {
+        throw new IllegalArgumentException(
+            "this would leave %s as the voters, and remove %s for good. Add --yes to go on."
+                .formatted(coming, going));
+      }
+      // Those that are down go first, since each removal needs a working majority of the rest.
+      Set<String> running = nodes.statuses(going).keySet();
+      going.sort(Comparator.comparing(running::contains));
+      awaitCaughtUp(nodes, coming);
+    }
+    var members = new MemberCommand();
+    members.folder = folder;
+    members.admin = admin;
+    Unfinished.after(
+        "the failover has begun",
+        () -> {
+          for (String node : coming) {
+            if (!voters.contains(node)) {
+              members.promote(node);
+            }
+          }
+          for (String node : going) {
+            members.remove(node);
+          }
+        });
+    System.out.println("The voters are " + String.join(", ", coming));
+  }
+
+  private void awaitCaughtUp(Nodes nodes, List<String> names) {
+    long target = nodes.awaitStatus(nodes.awaitLeader()).getCommitted().getSeqno();
+    for (String name : names) {
+      Await.until(
+          name + " to catch up",
+          Duration.ofSeconds(seconds),
+          () ->
+              nodes
+                  .status(name)
+                  .filter(own -> own.getConfirmed() && own.getApplied().getSeqno() >= target)
+                  .isPresent());
+    }
+  }
+
+  private static List<String> votersOf(Nodes nodes) {
+    try {
+      return nodes.awaitStatus(nodes.awaitLeader()).getReplicasList().stream()
+          .filter(each -> !each.getNonVoter())
+          .map(Replica::getName)
+          .toList();
+    } catch (Await.Timeout e) {
+      throw new IllegalStateException(
+          "nobody leads. If the majority is lost for good, name empty machines to take the lost voters' places, as NODE=HOST",
+          e);
+    }
+  }
+}

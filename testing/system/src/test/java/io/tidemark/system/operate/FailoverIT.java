@@ -1,0 +1,107 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.cluster.Ports;
+import io.tidemark.server.config.ConfigFile;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A voter in the region a, and a non-voter in the standby region b. */
+class FailoverIT {
+  private final Map<String, Shell.Job> nodes = new HashMap<>();
+  private int port;
+  @TempDir Path folder;
+  private Shell shell;
+
+  @BeforeEach
+  void startWithAStandby() throws IOException {
+    shell = new Shell(folder);
+    port = Ports.find(9);
+    shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
+    start("a-1");
+    shell.eventually("tidemark put --dir c notes k first", "Committed");
+    shell.ok("tidemark member add --dir c b-1 b=127.0.0.1:" + (port + 3));
+    start("b-1");
+    shell.eventually("tidemark get --dir c --node b-1 notes k --view linearizable", "first");
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    nodes.values().forEach(Shell.Job::close);
+    for (String node : nodes.keySet()) {
+      LocalCluster.delete(ConfigFile.read(fileOf(node)).witness());
+    }
+  }
+
+  @Test
+  void theOperatorMovesTheLeadDrainsANodeAndSwitchesToTheStandby() throws IOException {
+    assertRefused("tidemark leader-region --dir c b", "has no voter");
+    assertRefused("tidemark drain --dir c a-1", "no other voter");
+    shell.eventually("tidemark member promote --dir c b-1", "b-1 votes");
+    shell.ok("tidemark cert issue --dir c ops --role operator");
+    assertRefused("tidemark drain --dir c --as ops a-1", "only an admin");
+
+    assertThat(shell.ok("tidemark leader-region --dir c b")).contains("b-1 leads");
+    shell.ok("tidemark drain --dir c b-1");
+    shell.eventually("tidemark status --dir c", "b-1 is drained");
+    assertThat(readiness(port + 5)).isEqualTo(503);
+    shell.ok("tidemark drain --dir c --undo b-1");
+
+    assertRefused("tidemark failover --dir c b", "remove [a-1] for good. Add --yes");
+    assertThat(shell.ok("tidemark failover --dir c b --yes")).contains("The voters are b-1");
+    nodes.get("a-1").close();
+    shell.eventually("tidemark put --dir c notes k second", "Committed");
+  }
+
+  @Test
+  void aClusterThatLostEveryVoterGoesOnFromItsNonVoter() throws Exception {
+    String failover = "tidemark failover --dir c b a-1=127.0.0.1:" + (port + 6);
+    assertRefused(failover, "--accept-risk");
+    assertRefused(failover + " --accept-risk", "has a majority");
+    nodes.get("a-1").close();
+    var lost = ConfigFile.read(fileOf("a-1"));
+    LocalCluster.delete(lost.data());
+    LocalCluster.delete(lost.witness());
+    LocalCluster.delete(shell.logbooks().fileOf(lost));
+
+    try (Shell.Job command = shell.start(failover + " --accept-risk")) {
+      command.awaitOutput("tidemark start");
+      start("a-1");
+      command.awaitOutput("The voters are a-1, b-1");
+    }
+
+    shell.ok("tidemark cert confirm-revocations --dir c");
+    assertThat(shell.ok("tidemark get --dir c notes k --view linearizable")).contains("first");
+    assertThat(shell.ok("tidemark cert list --dir c")).containsPattern("a-1 .*revoked");
+    shell.eventually("tidemark compare --dir c", "2 of 2");
+  }
+
+  private void assertRefused(String command, String why) throws IOException {
+    Shell.Result result = shell.run(command);
+    assertThat(result.output()).contains(why);
+    assertThat(result.exitCode()).isNotZero();
+  }
+
+  private static int readiness(int port) throws IOException {
+    URI probe = URI.create("http://127.0.0.1:" + port + "/readyz");
+    return ((HttpURLConnection) probe.toURL().openConnection()).getResponseCode();
+  }
+
+  private void start(String node) throws IOException {
+    nodes.put(node, shell.start(Shell.PATIENTLY + "tidemark start " + fileOf(node)));
+  }
+
+  private Path fileOf(String node) {
+    return folder.resolve("c/" + node + "/node.toml");
+  }
+}
