@@ -12,7 +12,6 @@ import io.tidemark.store.engine.rocks.buffer.RowWriter;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.read.ReadState;
-import io.tidemark.store.engine.rocks.recordfile.NewRows;
 import io.tidemark.store.engine.rocks.recordfile.RecordWriter;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
@@ -28,23 +27,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes batches into the rows of a write buffer and of the record, a {@link Piece} at a time. */
 final class Drain implements AutoCloseable {
+  /** What gathers between two drains at about 80,000 payments a second. */
+  private static final long BACKLOG_BYTES = 8 << 20;
+
   private final BatchReader reader = new BatchReader();
   private final Priors priors = new Priors();
   private final Frontiers frontiers;
   private final DeadBytes deadBytes;
-  private final RecordWriter record;
-  private final NewRows appended;
+  private final RecordFeed record;
 
   Drain(Frontiers frontiers, DeadBytes deadBytes, RecordWriter record) {
-    this.record = record;
-    this.appended = new NewRows(record::filesAfter);
+    this.record = new RecordFeed(record);
     this.deadBytes = deadBytes;
     this.frontiers = frontiers;
   }
 
   /** Cuts batches into pieces of like size, about {@code mostBytes} at most. */
   static List<List<TxBatch>> split(List<TxBatch> batches, long mostBytes) {
-    long total = batches.stream().mapToLong(batch -> batch.payload().length).sum();
+    long total = bytesOf(batches);
     long share = total / (total / mostBytes + 1);
     List<List<TxBatch>> pieces = new ArrayList<>();
     int start = 0;
@@ -68,11 +68,16 @@ final class Drain implements AutoCloseable {
     RowWriter rows = buffer.beginWrite(batches.getFirst().firstSeqno() - 1);
     long limit = buffer.bytes() + mostBytes;
     int count = 0;
-    appended.clear();
-    for (; count < batches.size() && buffer.bytes() + appended.bytes() < limit; count++) {
-      decode(batches.get(count), rows);
+    boolean isBacklog = bytesOf(batches) >= BACKLOG_BYTES;
+    try {
+      for (; count < batches.size() && buffer.bytes() < limit; count++) {
+        decode(batches.get(count), rows);
+        record.appendIfDue(isBacklog);
+      }
+      record.finish();
+    } finally {
+      record.reset();
     }
-    record.append(appended);
     return new Piece(buffer, rows, batches.subList(0, count));
   }
 
@@ -91,13 +96,22 @@ final class Drain implements AutoCloseable {
 
   @Override
   public void close() {
+    record.close();
     priors.close();
+  }
+
+  private static long bytesOf(List<TxBatch> batches) {
+    long bytes = 0;
+    for (TxBatch batch : batches) {
+      bytes += batch.payload().length;
+    }
+    return bytes;
   }
 
   private void decode(TxBatch batch, RowWriter rows) {
     rows.beginBatch();
     for (reader.openCold(batch); reader.next(); ) {
-      if (!appended.takes(batch.term(), reader)) {
+      if (!record.takes(batch.term(), reader)) {
         rows.add(batch.term(), reader);
       }
     }

@@ -16,6 +16,7 @@ import java.util.Arrays;
  * may since have added more.
  */
 public class BufferedRow {
+
   private static final boolean IS_BIG_ENDIAN = ByteOrder.nativeOrder().equals(ByteOrder.BIG_ENDIAN);
   private static final long[] NO_HEADS = {};
 
@@ -155,6 +156,14 @@ public class BufferedRow {
 
   public final boolean isDelete() {
     return valueLength() == RowFormat.DELETED;
+  }
+
+  public final long oldestSeqno() {
+    long oldest = head;
+    for (long older = olderHead(); older != 0; older = word(row + RowFormat.chunkOffset(older))) {
+      oldest = older;
+    }
+    return RowFormat.seqno(word(row + RowFormat.stateOffset(oldest, 0)));
   }
 
   /** The length of the user's bytes, in a state that is no delete. */

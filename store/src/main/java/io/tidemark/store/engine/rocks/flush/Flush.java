@@ -164,15 +164,25 @@ final class Flush {
     }
   }
 
+  /**
+   * Whether a key came and went within the buffer, as most holds and the items of a queue do. No
+   * file or cache has it, so it needs no delete, which scans and compactions would have to pass
+   * over.
+   */
+  private boolean isFleeting(BufferedRow row) {
+    // The rows of a spilled buffer may lack their priors.
+    return row.isDelete() && row.oldestSeqno() > sealed.storedSeqno() && !buffer.isSpilled();
+  }
+
   /** What else is made of a column's rows while they pass in key order. */
-  private static Consumer<BufferedRow> observerOf(
+  private Consumer<BufferedRow> observerOf(
       Column column, UndoMerge undo, @Nullable CacheWriter caches, SegmentTally segment) {
     if (column.isWrittenOnce()) {
       return column == Column.RECORD ? segment::add : _ -> {};
     }
     return row -> {
       undo.add(row);
-      if (caches != null) {
+      if (caches != null && !isFleeting(row)) {
         caches.add(column, row);
       }
     };
@@ -190,7 +200,8 @@ final class Flush {
     }
     if (column.isIngested()) {
       byte[] prefix = column == Column.RECORD ? segmentPrefix : new byte[0];
-      new TableFile(database, column, prefix, pace).write(newFile.apply(column), rows, observer);
+      new TableFile(database, column, prefix, pace)
+          .write(newFile.apply(column), rows, this::isFleeting, observer);
       return;
     }
     ByteWriter value = new ByteWriter(4096);

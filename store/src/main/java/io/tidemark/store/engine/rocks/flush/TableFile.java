@@ -12,6 +12,7 @@ import io.tidemark.store.engine.rocks.table.TableWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Writes sorted rows straight into one of RocksDB's files, with no skip list on the way. */
 final class TableFile {
@@ -37,18 +38,26 @@ final class TableFile {
    * Writes each row's newest state, syncs the file and reads it back. The observer is shown every
    * row once, even if the file has to be written again.
    */
-  void write(Path path, SortedRows rows, Consumer<BufferedRow> observer) {
+  void write(
+      Path path,
+      SortedRows rows,
+      Predicate<BufferedRow> isLeftOut,
+      Consumer<BufferedRow> observer) {
     var _ =
         DataFiles.writeChecked(
             path,
             () -> {
-              writeOnce(path, rows, isRewritten ? _ -> {} : observer);
+              writeOnce(path, rows, isLeftOut, isRewritten ? _ -> {} : observer);
               isRewritten = true;
               return path;
             });
   }
 
-  private void writeOnce(Path path, SortedRows rows, Consumer<BufferedRow> observer) {
+  private void writeOnce(
+      Path path,
+      SortedRows rows,
+      Predicate<BufferedRow> isLeftOut,
+      Consumer<BufferedRow> observer) {
     try (var table = new TableWriter(path, TableShape.of(column), database.usesDirectIo())) {
       if (prefix.length > 0) {
         // Makes all files with this prefix overlap, or RocksDB would never merge them.
@@ -56,7 +65,10 @@ final class TableFile {
       }
       rows.forEach(
           row -> {
-            add(row, table);
+            // RocksDB takes no empty file.
+            if (!isLeftOut.test(row) || table.isEmpty()) {
+              add(row, table);
+            }
             observer.accept(row);
             unpacedBytes += row.sizeBytes();
             if (unpacedBytes >= Pace.STEP_BYTES) {

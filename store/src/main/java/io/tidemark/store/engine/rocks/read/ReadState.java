@@ -103,6 +103,11 @@ public final class ReadState implements RecordSource {
     return position;
   }
 
+  /** The position of the last flush, below the layers. */
+  public long storedSeqno() {
+    return storedSeqno;
+  }
+
   /** Oldest first. */
   public List<UndoRun> runs() {
     return runs;

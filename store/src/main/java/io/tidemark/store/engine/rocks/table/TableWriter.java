@@ -73,6 +73,10 @@ public final class TableWriter implements Closeable {
     add(key, keyLength, DELETE, noValue);
   }
 
+  public boolean isEmpty() {
+    return rowCount == 0;
+  }
+
   /** Ends a table that has at least one row, and syncs its file. */
   public void finish() throws IOException {
     Check.that(rowCount > 0, "a table has a row");
