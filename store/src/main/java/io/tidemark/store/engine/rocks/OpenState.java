@@ -35,6 +35,7 @@ import io.tidemark.store.engine.rocks.recordfile.RecordWriter;
 import io.tidemark.store.engine.rocks.requests.FamilyFilter;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.requests.RememberedFilter;
+import io.tidemark.store.engine.rocks.undated.UndatedFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import io.tidemark.store.engine.rocks.undo.UndoSpill;
@@ -72,7 +73,7 @@ final class OpenState implements AutoCloseable {
   private final Flusher flusher;
   private final Drain drain;
   private final Frontiers frontiers;
-  private final FamilyFilter undated;
+  private final UndatedFilter undated;
   private final FamilyFilter appended;
   private final RememberedFilter remembered;
   private final Upkeep upkeep;
@@ -102,7 +103,7 @@ final class OpenState implements AutoCloseable {
     UndoRun.dropBlocksAfter(head.position(), database);
     pieceBytes = Math.min(bufferBytes / 8, MOST_PIECE_BYTES);
     appended = new FamilyFilter(Family.APPEND, Tuning.appendFilterBytes(options.memoryBytes()));
-    undated = new FamilyFilter(Family.UNDATED, Tuning.undatedFilterBytes(options.memoryBytes()));
+    undated = new UndatedFilter(database, Tuning.undatedFilterBytes(options.memoryBytes()), clock);
     remembered = new RememberedFilter(Tuning.rememberedFilterBytes(options.memoryBytes()));
     frontiers = new Frontiers(database.live(), undated, appended, remembered);
     retention = new Retention(options, pinned, head.oldest());
@@ -134,8 +135,8 @@ final class OpenState implements AutoCloseable {
     flusher =
         new Flusher(database, lastFlush, states, segments, record, this::head, clock, bufferBytes);
     seeHorizon();
+    undated.start(head.position().seqno());
     survey.start();
-    undated.survey(database.live(), estimatedKeys(Column.UNDATED));
     // These rows have values, which a survey cannot skip.
     if (database.call(
             db ->
@@ -172,6 +173,10 @@ final class OpenState implements AutoCloseable {
 
   RecordWriter record() {
     return record;
+  }
+
+  UndatedFilter undated() {
+    return undated;
   }
 
   Upkeep upkeep() {
@@ -272,6 +277,7 @@ final class OpenState implements AutoCloseable {
     flusher.dropExpiredFiles();
     reclaim();
     flusher.advance();
+    undated.advance(position().seqno(), flusher.flushed().seqno(), freeBytes.getAsLong());
     upkeep.advance();
     scrubber.advance();
   }

@@ -110,11 +110,11 @@ final class AgedStore implements AutoCloseable {
     engine.close();
   }
 
-  /** A flush begins a new segment, however small, if a new period has begun. */
+  /** The end of a period ends a file of the record, however small. */
   private void addSegment() {
     long first = head() + 1;
     var horizon = new Horizon(++period, 0, 0, 0, TxId.ZERO, 0, 0, 0, List.of());
-    writer.begin(1, first, 0);
+    writer.beginDated(1, first, 0, false);
     for (long seqno = first; seqno < first + paymentsPerSegment; seqno++) {
       var payer = new Principal(payerOf(seqno), Role.MEMBER);
       writer.describe(
@@ -123,7 +123,7 @@ final class AgedStore implements AutoCloseable {
       if (seqno == 1) {
         writer.insert(PAYMENTS.key(RecordKey.of(QUIET, seqno, 1)), valueOf(seqno));
       }
-      if (seqno == first) {
+      if (seqno == first + paymentsPerSegment - 1) {
         writer.write(Space.of(Horizon.TABLE).key(Horizon.KEY), Json.write(horizon).array());
       }
       writer.endTransaction();

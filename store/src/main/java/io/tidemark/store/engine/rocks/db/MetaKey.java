@@ -16,6 +16,8 @@ public enum MetaKey {
   PAYMENTS_RECALLED('p'),
   /** The latest date among the request IDs of each group of callers. */
   LATEST_DATES('d'),
+  /** The seed of the filter of undated request IDs, which ties that file to this state. */
+  UNDATED_FILTER('U'),
   /** One segment of the record, under its number. */
   SEGMENT('r'),
   /** A piece of the filter of the owners in a group of segments, under the number that ends it. */

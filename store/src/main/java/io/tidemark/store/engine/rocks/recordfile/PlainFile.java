@@ -18,7 +18,7 @@ import java.util.concurrent.Future;
  * A file that several threads read and write by offset. Unlike a {@code FileChannel} it is not
  * closed when one of them is interrupted.
  */
-final class PlainFile implements FileBytes, AutoCloseable {
+public final class PlainFile implements FileBytes, AutoCloseable {
   /** Bounds the native buffer that the JDK keeps for each thread. */
   private static final int MOST_CALL_BYTES = 512 << 10;
 
@@ -30,12 +30,12 @@ final class PlainFile implements FileBytes, AutoCloseable {
     channel = AsynchronousFileChannel.open(path, options, CALLER);
   }
 
-  static PlainFile toRead(Path path) throws IOException {
+  public static PlainFile toRead(Path path) throws IOException {
     return new PlainFile(path, Set.of(StandardOpenOption.READ));
   }
 
   /** Makes the file if there is none. */
-  static PlainFile toWrite(Path path) throws IOException {
+  public static PlainFile toWrite(Path path) throws IOException {
     return new PlainFile(
         path, Set.of(StandardOpenOption.READ, StandardOpenOption.WRITE, StandardOpenOption.CREATE));
   }
@@ -56,13 +56,13 @@ final class PlainFile implements FileBytes, AutoCloseable {
     return done;
   }
 
-  void write(long offset, byte[] bytes, int length) throws IOException {
+  public void write(long offset, byte[] bytes, int length) throws IOException {
     for (int done = 0; done < length; ) {
       done += resultOf(channel.write(part(bytes, done, length), offset + done));
     }
   }
 
-  long size() throws IOException {
+  public long size() throws IOException {
     return channel.size();
   }
 
@@ -70,7 +70,7 @@ final class PlainFile implements FileBytes, AutoCloseable {
     channel.truncate(size);
   }
 
-  void sync() throws IOException {
+  public void sync() throws IOException {
     channel.force(false);
   }
 

@@ -3,12 +3,13 @@ package io.tidemark.store.engine.rocks.requests;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
+import io.tidemark.store.engine.rocks.cache.BloomBits;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Bloom filter of every key of a family, such as the undated request IDs, so that a new one
+ * One Bloom filter of every key of a family, such as that of the append tables, so that a new one
  * costs one cache miss and not a probe of each layer and each of RocksDB's runs. It is only a
  * cache: its size is fixed, and as it fills it passes more look-ups on.
  *

@@ -12,6 +12,7 @@ import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.requests.FrontierTable.Frontier;
+import io.tidemark.store.engine.rocks.undated.UndatedFilter;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -24,19 +25,19 @@ import java.util.Map;
  * which suits {@code owner/ID}, and after the second, which suits {@code owner/other/TIME}. A key
  * with a greater tail was never written. Other keys of append tables go by a {@link FamilyFilter}.
  * Dated request IDs have frontiers of their own, in {@link RecentRequests}. Undated ones have the
- * {@link FamilyFilter}, and remembered keys the {@link RememberedFilter}.
+ * {@link UndatedFilter}, and remembered keys the {@link RememberedFilter}.
  */
 public final class Frontiers {
 
   private final FrontierTable table = new FrontierTable();
   private final RecentRequests recentRequests;
-  private final FamilyFilter undated;
+  private final UndatedFilter undated;
   private final FamilyFilter appended;
   private final RememberedFilter remembered;
 
   public Frontiers(
       RecordReader stored,
-      FamilyFilter undated,
+      UndatedFilter undated,
       FamilyFilter appended,
       RememberedFilter remembered) {
     this.appended = appended;

@@ -4,6 +4,7 @@ import io.tidemark.store.data.Family;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
+import io.tidemark.store.engine.rocks.cache.BloomBits;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import java.lang.invoke.VarHandle;

@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.requests;
+package io.tidemark.store.engine.rocks.cache;
 
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
@@ -13,7 +13,7 @@ import java.lang.invoke.VarHandle;
  * size is fixed, and as it fills it rules out fewer keys. With one key for each byte it misses a
  * few in a hundred, and with two about one in six. Thread-safe.
  */
-final class BloomBits implements AutoCloseable {
+public final class BloomBits implements AutoCloseable {
   private static final VarHandle WORD = ValueLayout.JAVA_LONG.varHandle();
   private static final int PAGE_BYTES = 4096;
   private static final int MOST_KEYS_PER_BYTE = 4;
@@ -25,25 +25,25 @@ final class BloomBits implements AutoCloseable {
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
   private long prefetchSink;
 
-  BloomBits(long bytes) {
+  public BloomBits(long bytes) {
     words = Platform.untouched(bytes / Long.BYTES * Long.BYTES, Long.BYTES, arena);
   }
 
-  long sizeBytes() {
+  public long sizeBytes() {
     return words.byteSize();
   }
 
   /** With more keys than this it would rule out too few to be worth filling. */
-  long capacity() {
+  public long capacity() {
     return MOST_KEYS_PER_BYTE * words.byteSize();
   }
 
-  void add(long hash) {
+  public void add(long hash) {
     long _ = (long) WORD.getAndBitwiseOr(words, offsetOf(hash), bitsOf(hash));
   }
 
   /** Plain reads wait for memory side by side, which atomic writes cannot, so it reads first. */
-  void addAll(TableWrites keys) {
+  public void addAll(TableWrites keys) {
     long[] offsets = new long[PREFETCHED_KEYS];
     for (int from = 0; from < keys.keyCount(); from += PREFETCHED_KEYS) {
       int count = Math.min(PREFETCHED_KEYS, keys.keyCount() - from);
@@ -58,7 +58,7 @@ final class BloomBits implements AutoCloseable {
   }
 
   /** False only if the hash has not been added. */
-  boolean mayHold(long hash) {
+  public boolean mayHold(long hash) {
     try {
       return (bitsOf(hash) & ~(long) WORD.getAcquire(words, offsetOf(hash))) == 0;
     } catch (IllegalStateException arenaClosed) {
@@ -66,12 +66,12 @@ final class BloomBits implements AutoCloseable {
     }
   }
 
-  void clear() {
+  public void clear() {
     words.fill((byte) 0);
   }
 
   /** A page's first touch can take long, which the drain should not wait for. */
-  void touchPages() {
+  public void touchPages() {
     Thread thread = Thread.currentThread();
     for (long at = 0; at < words.byteSize() && !thread.isInterrupted(); at += PAGE_BYTES) {
       long _ = (long) WORD.getAndBitwiseOr(words, at, 0L);
