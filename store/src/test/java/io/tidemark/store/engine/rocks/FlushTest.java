@@ -6,11 +6,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.history.History;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
@@ -26,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.SstFileMetaData;
 
 /** A flush is stopped at each step by a folder where it wants to make a file. */
 class FlushTest {
@@ -113,6 +119,50 @@ class FlushTest {
         .isInstanceOfSatisfying(
             EngineException.class,
             e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
+  }
+
+  @Test
+  void aKeyThatCameAndWentSinceTheLastFlushLeavesNoDeleteButKeepsItsHistory() {
+    versions.add(rig.put(BALANCES, "went", "brief"));
+    versions.add(
+        rig.commit(
+            writer -> {
+              writer.write(Rig.key(BALANCES, "another"), new byte[1]);
+              writer.write(Rig.key(BALANCES, "same"), null);
+              writer.write(Rig.key(BALANCES, "went"), null);
+            }));
+
+    rig.engine.flush();
+
+    var files = new ColumnFiles(rig.engine.state().database(), Column.SMALL).levels();
+    assertThat(files.stream().flatMap(List::stream).mapToLong(SstFileMetaData::numDeletions).sum())
+        .isOne();
+    assertReadsAsTheModel(rig);
+  }
+
+  @Test
+  void datedIdsGoStraightToTheLastLevelThoughSomeComeLateAndOutlastACrash() throws IOException {
+    for (int flush = 0; flush < 20; flush++) {
+      var writer = new BatchWriter();
+      writer.beginDated(1, rig.engine.position().seqno() + 1, 0, false);
+      for (int millis = 1000 * flush; millis < 1000 * flush + 1010; millis++) {
+        writer.insert(
+            RequestKeys.of("bank", RequestId.pack(RequestId.uuid7(millis, flush, 0))), new byte[1]);
+      }
+      writer.endTransaction();
+      List<TxBatch> batches = List.of(writer.seal());
+      rig.model.apply(batches);
+      rig.engine.apply(batches);
+      versions.add(rig.engine.flush());
+    }
+
+    var files = new ColumnFiles(rig.engine.state().database(), Column.DATED).levels();
+    assertThat(files.getFirst()).isEmpty();
+    assertThat(files.getLast()).hasSize(20);
+    try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
+      assertThat(crashed.engine.position()).isEqualTo(versions.getLast());
+      assertReadsAsTheModel(crashed);
+    }
   }
 
   @Test

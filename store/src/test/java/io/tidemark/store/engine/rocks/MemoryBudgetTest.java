@@ -97,6 +97,29 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void historyThatIsWrittenAgainAfterACrashOutlastsTheRemovalOfTheFirstTry() throws IOException {
+    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
+      TxId full = fill(rig);
+      rig.engine.flush();
+      deleteAll(rig);
+
+      try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
+        var replay = new BatchWriter();
+        replay.begin(1, full.seqno() + 1, 0);
+        replay.write(Rig.key(DETAILS, "k3"), null);
+        replay.endTransaction();
+        crashed.engine.apply(List.of(replay.seal()));
+        crashed.settle();
+        crashed.restart();
+
+        assertThat(crashed.read(full, DETAILS, "k3"))
+            .isEqualTo(rig.read(full, DETAILS, "k3"))
+            .isNotNull();
+      }
+    }
+  }
+
+  @Test
   void historyThatIsLargerThanItsBudgetIsGivenUpAndNotWritten() {
     try (Rig rig =
         new Rig(temp.resolve("state"), Rig.SMALLEST.withHistory(Duration.ofHours(1), 3 << 20))) {

@@ -73,12 +73,12 @@ final class Buckets {
   }
 
   /**
-   * Starts fetching the cache lines after a bucket's first. Until the cache is at its full size,
+   * Starts fetching a bucket's first cache lines. Until the cache is at its full size,
    * they hold most entries, so a look-up waits for memory once and not twice.
    */
   void fetchFirstEntries(long bucket) {
     long bits = 0;
-    for (int line = 1; line < 4; line++) {
+    for (int line = 0; line < 4; line++) {
       bits ^= memory.get(JAVA_LONG_UNALIGNED, bucket + (long) line * CACHE_LINE_BYTES);
     }
     if (bits == Long.MIN_VALUE + 1) {

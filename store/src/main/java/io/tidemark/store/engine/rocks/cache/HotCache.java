@@ -131,6 +131,15 @@ public final class HotCache implements AutoCloseable {
     }
   }
 
+  /** The same for one key, so that the caller can look elsewhere meanwhile. */
+  public void prefetch(long hash) {
+    try {
+      buckets.fetchFirstEntries(bucketOf(hash));
+    } catch (IllegalStateException arenaClosed) {
+      throw Refusals.closed();
+    }
+  }
+
   /**
    * Offers a row from the files. A key that was written since this cache was made has an entry or
    * is in the filter, so for any other key the row is still the newest.
@@ -246,7 +255,6 @@ public final class HotCache implements AutoCloseable {
 
   private @Nullable Versioned lookUp(byte[] key, long hash, long viewSeqno) {
     long bucket = bucketOf(hash);
-    buckets.fetchFirstEntries(bucket);
     int place = buckets.find(bucket, key, hash);
     if (place == Buckets.NOWHERE) {
       boolean absent =

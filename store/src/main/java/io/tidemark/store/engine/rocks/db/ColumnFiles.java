@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.db;
 import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
@@ -21,6 +22,13 @@ public record ColumnFiles(Database database, Column column) {
             db.getColumnFamilyMetaData(database.handle(column)).levels().stream()
                 .map(LevelMetaData::files)
                 .toList());
+  }
+
+  public Optional<byte[]> lastKey() {
+    return levels().stream()
+        .flatMap(List::stream)
+        .map(SstFileMetaData::largestKey)
+        .max(Arrays::compareUnsigned);
   }
 
   /** One of RocksDB's numeric properties, without its prefix. */

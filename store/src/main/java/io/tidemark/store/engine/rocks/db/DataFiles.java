@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -94,13 +95,13 @@ public final class DataFiles {
     }
   }
 
-  /** Has a table written until the disk holds it rightly, and returns what the last write did. */
-  public static <T> T writeChecked(Path table, Supplier<T> write) {
+  /** Has some tables written until the disk holds them rightly. The writer returns their paths. */
+  public static void writeChecked(Supplier<List<Path>> write) {
     for (int tries = 1; ; tries++) {
-      T result = write.get();
+      List<Path> tables = write.get();
       try {
-        checkJustWritten(table);
-        return result;
+        tables.forEach(DataFiles::checkJustWritten);
+        return;
       } catch (EngineException e) {
         if (tries == WRITE_TRIES) {
           throw e;

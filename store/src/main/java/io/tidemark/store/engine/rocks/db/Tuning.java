@@ -112,8 +112,8 @@ public final class Tuning implements AutoCloseable {
       case UNDO -> 1;
       case META -> 4;
       case RECORD -> 8;
-      case REQUESTS, APPEND, UNDATED -> 16;
-      case DATED, REMEMBERED -> isRushed ? 12 : 4;
+      // A filter in memory spares nearly all look-ups in these.
+      case REQUESTS, APPEND, DATED, UNDATED, REMEMBERED -> 16;
       case SMALL, LARGE -> isRushed ? 20 : 8;
     };
   }
@@ -194,8 +194,10 @@ public final class Tuning implements AutoCloseable {
       case SMALL -> options.setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO);
       case REQUESTS -> tiered(options, 100);
       case RECORD, UNDO -> options.setNumLevels(2);
-      // A merge rewrites the newest file below, which new IDs overlap only at its end.
-      case DATED -> options.setTargetFileSizeBase(8 * MIB);
+      // With fixed levels, the few IDs that come late stay above the rest and are not merged into
+      // it.
+      case DATED ->
+          options.setLevelCompactionDynamicLevelBytes(false).setTargetFileSizeBase(8 * MIB);
       case UNDATED -> tiered(options, 1000);
       case REMEMBERED ->
           options

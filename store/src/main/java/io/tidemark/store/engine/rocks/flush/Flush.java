@@ -8,6 +8,7 @@ import io.tidemark.store.engine.rocks.buffer.WriteBuffer;
 import io.tidemark.store.engine.rocks.cache.CacheWriter;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.StateHeader;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
@@ -199,11 +201,30 @@ final class Flush {
       return;
     }
     if (column.isIngested()) {
-      byte[] prefix = column == Column.RECORD ? segmentPrefix : new byte[0];
-      new TableFile(database, column, prefix, pace)
-          .write(newFile.apply(column), rows, this::isFleeting, observer);
-      return;
+      var writer = new ColumnWriter(database, column, () -> newFile.apply(column), pace);
+      switch (column) {
+        case RECORD -> writer.prefixEachKey(segmentPrefix);
+        case DATED -> lastDatedKey().ifPresent(writer::cutAfter);
+        case SMALL, APPEND -> writer.leaveOut(this::isFleeting);
+        default -> {}
+      }
+      writer.write(rows, observer);
+    } else {
+      gather(column, rows, writes, observer);
     }
+  }
+
+  /**
+   * Nearly all of a flush's dated IDs lie beyond this key. In a file of their own they overlap no
+   * other, so no compaction ever rewrites them. Empty while release 0.2.0 may still read the
+   * folder.
+   */
+  private Optional<byte[]> lastDatedKey() {
+    return new ColumnFiles(database, Column.DATED).lastKey().filter(_ -> head.hasRecordFiles());
+  }
+
+  private static void gather(
+      Column column, SortedRows rows, AtomicWrites writes, Consumer<BufferedRow> observer) {
     ByteWriter value = new ByteWriter(4096);
     rows.forEach(
         row -> {

@@ -16,9 +16,10 @@ import io.tidemark.store.engine.rocks.files.StateFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -30,6 +31,8 @@ import java.util.stream.Stream;
  * <p>Invariant: the files are durable before the record that names them, which is flushed with the
  * position, and they stay until a later flush has replaced that record. So a start after a crash
  * ingests them all again. That does no harm, because RocksDB holds nothing newer.
+ *
+ * @param columns that of each file. Release 0.2.0 knows only one file for a column
  */
 public record StagedFiles(long number, List<Column> columns) {
   private static final String PREFIX = "staged-";
@@ -41,8 +44,8 @@ public record StagedFiles(long number, List<Column> columns) {
     StagedFiles last = record == null ? new StagedFiles(0, List.of()) : decode(record);
     last.deleteOthers(database.folder());
     // Ingesting gives a file a new checksum, of whatever it holds by now.
-    for (Column column : last.columns) {
-      DataFiles.check(last.path(database.folder(), column), OptionalInt.empty(), _ -> {});
+    for (Path file : last.paths(database.folder())) {
+      DataFiles.check(file, OptionalInt.empty(), _ -> {});
     }
     last.ingest(database);
     return last.number;
@@ -51,13 +54,15 @@ public record StagedFiles(long number, List<Column> columns) {
   /** Has a writer write and sync its files. It asks the function for the path of each column's. */
   static StagedFiles write(
       Database database, long number, Consumer<Function<Column, Path>> writer) {
-    List<Column> columns = new CopyOnWriteArrayList<>();
+    List<Column> columns = new ArrayList<>();
     StagedFiles files = new StagedFiles(number, columns);
     try {
       writer.accept(
           column -> {
-            columns.add(column);
-            return files.path(database.folder(), column);
+            synchronized (columns) {
+              columns.add(column);
+              return files.paths(database.folder()).getLast();
+            }
           });
       StateFolder.sync(database.folder());
       return files;
@@ -65,7 +70,7 @@ public record StagedFiles(long number, List<Column> columns) {
       throw EngineFailures.of(e, database.folder());
     } catch (EngineException e) {
       // A full disk gets its space back.
-      columns.forEach(column -> files.path(database.folder(), column).toFile().delete());
+      files.paths(database.folder()).forEach(file -> file.toFile().delete());
       throw e;
     }
   }
@@ -82,15 +87,15 @@ public record StagedFiles(long number, List<Column> columns) {
    */
   void ingest(Database database) {
     Path link = database.folder().resolve(PREFIX + "link");
-    for (Column column : columns) {
+    for (int file = 0; file < columns.size(); file++) {
       try {
         // RocksDB takes away the name that it is given.
         Files.deleteIfExists(link);
-        Files.createLink(link, path(database.folder(), column));
+        Files.createLink(link, paths(database.folder()).get(file));
       } catch (IOException e) {
         throw EngineFailures.of(e, database.folder());
       }
-      database.ingest(column, List.of(link));
+      database.ingest(columns.get(file), List.of(link));
     }
     if (!columns.isEmpty()) {
       database.write(new StagedFiles(number, List.of())::put);
@@ -99,7 +104,7 @@ public record StagedFiles(long number, List<Column> columns) {
 
   /** Deletes the files of all other flushes, finished or not. */
   void deleteOthers(Path folder) {
-    List<Path> kept = columns.stream().map(column -> path(folder, column)).toList();
+    List<Path> kept = paths(folder);
     try {
       for (Path file : MoreFiles.listFiles(folder)) {
         if (NAME.matcher(file.getFileName().toString()).matches() && !kept.contains(file)) {
@@ -111,8 +116,13 @@ public record StagedFiles(long number, List<Column> columns) {
     }
   }
 
-  private Path path(Path folder, Column column) {
-    return folder.resolve(nameOf(number, column));
+  private List<Path> paths(Path folder) {
+    List<Path> paths = new ArrayList<>();
+    for (Column column : columns) {
+      int earlier = Collections.frequency(columns.subList(0, paths.size()), column);
+      paths.add(folder.resolve(nameOf(number, column) + (earlier == 0 ? "" : earlier)));
+    }
+    return paths;
   }
 
   static String nameOf(long number, Column column) {

@@ -3,7 +3,6 @@ package io.tidemark.store.engine.rocks.table;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.store.data.ByteWriter;
-import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -26,7 +25,7 @@ import net.jpountz.xxhash.XXHashFactory;
  * handle       = where a stored block begins, its length without the last five bytes
  * </pre>
  */
-final class TableOutput implements Closeable {
+final class TableOutput implements AutoCloseable {
   /** RocksDB's code for the low half of an xxHash64. */
   static final int CHECKSUM_TYPE = 3;
 
@@ -87,11 +86,15 @@ final class TableOutput implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     if (!isClosed) {
       isClosed = true;
       SPARE_PIECES.add(piece);
-      file.close();
+      try {
+        file.close();
+      } catch (IOException _) {
+        // It has been synced, or else is not wanted.
+      }
     }
   }
 

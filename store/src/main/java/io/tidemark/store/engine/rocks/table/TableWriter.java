@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.tidemark.api.Check;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.db.TableShape;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +22,7 @@ import java.util.List;
  *
  * <p>An index gives each block's handle under its last key.
  */
-public final class TableWriter implements Closeable {
+public final class TableWriter implements AutoCloseable {
   static final int FORMAT = 4;
 
   private static final long MAGIC = 0x88E241B785F4CFF7L;
@@ -73,8 +72,9 @@ public final class TableWriter implements Closeable {
     add(key, keyLength, DELETE, noValue);
   }
 
-  public boolean isEmpty() {
-    return rowCount == 0;
+  /** Whether no key so far is greater than this one. */
+  public boolean endsBy(byte[] key) {
+    return Arrays.compareUnsigned(lastKey.array(), 0, lastKey.size(), key, 0, key.length) <= 0;
   }
 
   /** Ends a table that has at least one row, and syncs its file. */
@@ -97,7 +97,7 @@ public final class TableWriter implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     output.close();
   }
 

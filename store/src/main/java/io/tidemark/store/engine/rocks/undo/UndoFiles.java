@@ -73,11 +73,7 @@ final class UndoFiles implements AutoCloseable {
   public void close() {
     bands.forEach(
         (band, file) -> {
-          try {
-            file.close();
-          } catch (IOException _) {
-            // It has been synced, or else is not wanted.
-          }
+          file.close();
           path(band).toFile().delete();
         });
     bands.clear();

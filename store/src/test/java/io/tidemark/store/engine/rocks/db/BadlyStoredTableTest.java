@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -38,15 +39,15 @@ class BadlyStoredTableTest {
   void theTableIsWrittenAgain() {
     var writes = new AtomicInteger();
 
-    Path table = DataFiles.writeChecked(table(), () -> writeTable(writes.incrementAndGet() == 1));
+    DataFiles.writeChecked(() -> List.of(writeTable(writes.incrementAndGet() == 1)));
 
     assertThat(writes).hasValue(2);
-    DataFiles.check(table, OptionalInt.empty(), _ -> {});
+    DataFiles.check(table(), OptionalInt.empty(), _ -> {});
   }
 
   @Test
   void aDiskThatKeepsStoringItWronglyFailsWithoutCondemningTheState() {
-    assertThatThrownBy(() -> DataFiles.writeChecked(table(), () -> writeTable(true)))
+    assertThatThrownBy(() -> DataFiles.writeChecked(() -> List.of(writeTable(true))))
         .hasMessageContaining("did not store")
         .isInstanceOfSatisfying(
             EngineException.class, e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.FAILED))
