@@ -4,6 +4,9 @@ import java.util.Arrays;
 
 /** Reads what a {@link ByteWriter} wrote. Reading past the end is a {@link FormatException}. */
 public final class ByteReader {
+  /** In each of eight bytes, the bit which says that a number goes on. */
+  private static final long MORE_BITS = 0x80808080_80808080L;
+
   private byte[] array;
   private int position;
   private int end;
@@ -54,8 +57,8 @@ public final class ByteReader {
     if (end - position < Long.BYTES) {
       return getNumberByBytes();
     }
-    long word = Long.reverseBytes((long) ByteWriter.LONG.get(array, position));
-    long lastBytes = ~word & 0x80808080_80808080L;
+    long word = nextWord();
+    long lastBytes = ~word & MORE_BITS;
     if (lastBytes == 0) {
       return getNumberByBytes();
     }
@@ -87,8 +90,25 @@ public final class ByteReader {
     }
   }
 
+  /** It takes one step if they have at most eight bytes together. */
+  public void skipThreeNumbers() {
+    long lastBytes = remaining() < Long.BYTES ? 0 : ~nextWord() & MORE_BITS;
+    lastBytes &= lastBytes - 1;
+    lastBytes &= lastBytes - 1;
+    if (lastBytes == 0) {
+      skipNumbers(3);
+    } else {
+      position += Long.numberOfTrailingZeros(lastBytes) / Byte.SIZE + 1;
+    }
+  }
+
+  /** The next eight bytes, the first least significant. */
+  private long nextWord() {
+    return Long.reverseBytes((long) ByteWriter.LONG.get(array, position));
+  }
+
   public long getSigned() {
-    long folded = getNumber();
+    long folded = getLongerNumber();
     return folded >>> 1 ^ -(folded & 1);
   }
 

@@ -55,14 +55,14 @@ public final class RequestKeys {
       int slash = PREFIX_BYTES + caller.length();
       key[0] = Family.UNDATED.code();
       key[1] = 0;
-      Words.append(caller.array(), caller.offset(), key, PREFIX_BYTES, caller.length());
+      Words.appendName(caller.array(), caller.offset(), key, PREFIX_BYTES, caller.length());
       key[slash] = '/';
       putHash(hash, key, slash + 1);
       return slash + 1 + HASH_BYTES;
     }
     ByteWriter.LONG.set(key, 0, datedStart(millis));
     putHash(hash, key, PREFIX_BYTES + DATE_BYTES);
-    Words.append(caller.array(), caller.offset(), key, DATED_CALLER_OFFSET, caller.length());
+    Words.appendName(caller.array(), caller.offset(), key, DATED_CALLER_OFFSET, caller.length());
     return DATED_CALLER_OFFSET + caller.length();
   }
 

@@ -15,6 +15,7 @@ public final class Words {
   private static final long EACH_BYTE = 0x01010101_01010101L;
 
   private static final int SHORT_BYTES = 4 * Long.BYTES;
+  private static final int NAME_BYTES = 2 * Long.BYTES;
 
   private Words() {}
 
@@ -51,6 +52,19 @@ public final class Words {
       WORD.set(target, to + 3 * Long.BYTES, fourth);
     } else {
       System.arraycopy(source, from, target, to, length);
+    }
+  }
+
+  /** The same for what seldom has over 16 bytes. It is short enough for the compiler to inline. */
+  public static void appendName(byte[] source, int from, byte[] target, int to, int length) {
+    if (length >= 0
+        && length <= NAME_BYTES
+        && from <= source.length - NAME_BYTES
+        && to <= target.length - NAME_BYTES) {
+      WORD.set(target, to, (long) WORD.get(source, from));
+      WORD.set(target, to + Long.BYTES, (long) WORD.get(source, from + Long.BYTES));
+    } else {
+      append(source, from, target, to, length);
     }
   }
 

@@ -428,7 +428,9 @@ public final class BatchReader {
     if (isCounter()) {
       widen(in.getSigned());
       unreadPriorAt = in.position();
-      in.skipNumbers(hasPrior ? 3 : 0);
+      if (hasPrior) {
+        in.skipThreeNumbers();
+      }
     } else {
       readValue(hasPrior);
     }
@@ -509,20 +511,20 @@ public final class BatchReader {
     byte[] payload = bytes.array();
     int end = spaces.length(knownSpace);
     byte[] into = withRoom(key, end);
-    Words.append(payload, spaces.offset(knownSpace), into, 0, end);
+    Words.appendName(payload, spaces.offset(knownSpace), into, 0, end);
     long part = isFirstVersion ? 2L * bytes.getLength() : bytes.getNumber();
     for (int parts = 0; (part & 1) == 1 && parts < BatchFormat.NAMES_IN_KEY; parts++) {
       int name = names.resolve(part >>> 1, bytes);
       int length = names.length(name);
       into = withRoom(into, end + length);
-      Words.append(payload, names.offset(name), into, end, length);
+      Words.appendName(payload, names.offset(name), into, end, length);
       end += length;
       into[end++] = '/';
       part = bytes.getNumber();
     }
     int rest = restOfKey(part);
     into = withRoom(into, end + rest);
-    Words.append(payload, bytes.skip(rest), into, end, rest);
+    Words.appendName(payload, bytes.skip(rest), into, end, rest);
     end += rest;
     if ((tag & BatchFormat.PRIOR_MASK) == BatchFormat.STAMPED) {
       Stamp.put(into, end, seqno, appended++);

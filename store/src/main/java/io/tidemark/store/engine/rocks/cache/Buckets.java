@@ -73,8 +73,8 @@ final class Buckets {
   }
 
   /**
-   * Starts fetching a bucket's first cache lines. Until the cache is at its full size,
-   * they hold most entries, so a look-up waits for memory once and not twice.
+   * Starts fetching a bucket's first cache lines. Until the cache is at its full size, they hold
+   * most entries, so a look-up waits for memory once and not twice.
    */
   void fetchFirstEntries(long bucket) {
     long bits = 0;

@@ -332,7 +332,9 @@ public final class ReadState implements RecordSource {
    * What the buffers or else a cache say: a value, {@link HotCache#ABSENT}, or null for nothing.
    */
   private @Nullable Versioned inMemory(Column column, byte[] key, long hash) {
-    if (column == Column.SMALL) { hot.prefetch(hash); }
+    if (column == Column.SMALL) {
+      hot.prefetch(hash);
+    }
     BufferedRow recent = layers.find(key, hash);
     if (recent != null) {
       return recent.isDelete() ? HotCache.ABSENT : recent.copyState();
