@@ -277,13 +277,15 @@ class MosaicTest {
         int now = seqno;
         log.add(rig.prepare(writer -> insertNearly(now, writer)));
         rig.engine.apply(List.of(log.getLast()));
-        if (seqno % 35 == 0) {
+        // The first six tables of dated IDs find room below level 0.
+        boolean fillsALevel = seqno <= 12 && seqno % 2 == 0;
+        if (seqno % 35 == 0 || fillsALevel) {
           rig.engine.flush();
         }
         if (seqno <= BEHIND) {
           behind.apply(List.of(log.getLast()));
         }
-        if (seqno % 22 == 0) {
+        if (seqno % 22 == 0 || fillsALevel) {
           behind.flush();
         }
       }

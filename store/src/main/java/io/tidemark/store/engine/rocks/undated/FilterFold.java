@@ -25,11 +25,11 @@ import org.jspecify.annotations.Nullable;
  * more roomier ones, so the filter grows with the IDs and nothing needs much memory.
  */
 final class FilterFold {
-  /** A part is full at this, and then passes one new ID in a hundred on to RocksDB. */
-  private static final int LEAST_BITS_PER_KEY = 10;
+  /** A part is full at this, and then passes one new ID in 250 on to RocksDB. */
+  private static final int LEAST_BITS_PER_KEY = 12;
 
   // New parts differ in their room, so that they do not all fill up at the same time.
-  private static final int LEAST_NEW_BITS_PER_KEY = 16;
+  private static final int LEAST_NEW_BITS_PER_KEY = 18;
   static final int MOST_BITS_PER_KEY = 24;
 
   private static final int WRITTEN_BYTES = 1 << 20;
