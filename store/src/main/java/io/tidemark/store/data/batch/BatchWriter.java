@@ -2,21 +2,16 @@ package io.tidemark.store.data.batch;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Check;
-import io.tidemark.api.Limits;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Family;
-import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
-import io.tidemark.store.data.Words;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,21 +30,11 @@ public final class BatchWriter {
   /** Replicas still have a value this young at hand. */
   private static final int FRESH_VERSIONS = 4096;
 
-  /** Bounds the search for a known space. A space that is not found is simply defined again. */
-  private static final int SPACES_SEARCHED = 32;
-
-  /** A shorter part of a key gains nothing by a code. */
-  private static final int SHORTEST_NAME = 3;
-
   /** As a signed number, a counter below this takes fewer bytes than its own eight. */
   private static final long COUNTER_LIMIT = 1L << 48;
 
   private final ByteWriter out = new ByteWriter(64 << 10);
-  private final List<byte[]> spaces = new ArrayList<>();
-
-  // Of the spaces that are searched, each at its number modulo how many those are.
-  private final long[] spaceHeads = new long[SPACES_SEARCHED];
-  private final int[] spaceLengths = new int[SPACES_SEARCHED];
+  private final NameCodes spaces = new NameCodes();
 
   private final NameCodes names = new NameCodes();
   private long term;
@@ -117,58 +102,67 @@ public final class BatchWriter {
 
   /** Writes a key whose earlier state is not known. */
   public void write(byte[] key, byte @Nullable [] value) {
-    write(ByteSlice.of(key), ByteSlice.of(value));
+    write(ByteSlice.of(key), shapeOf(key), ByteSlice.of(value));
   }
 
-  public void write(ByteSlice key, ByteSlice value) {
-    putWrite(0, key, key.end(), value);
+  /** Here and below, the shape is the key's {@link KeyShape}. */
+  public void write(ByteSlice key, int shape, ByteSlice value) {
+    putWrite(0, key, shape, key.end(), value);
   }
 
   /** Writes a key that was absent. */
   public void insert(byte[] key, byte @Nullable [] value) {
-    insert(ByteSlice.of(key), ByteSlice.of(value));
+    insert(ByteSlice.of(key), shapeOf(key), ByteSlice.of(value));
   }
 
-  public void insert(ByteSlice key, ByteSlice value) {
+  public void insert(ByteSlice key, int shape, ByteSlice value) {
     if (key.firstByte() == Family.RECORD.code()
         && Stamp.seqno(key.array(), key.end()) == firstSeqno + count
         && Stamp.number(key.array(), key.end()) == appended) {
       appended++;
-      putWrite(BatchFormat.STAMPED, key, key.end() - Stamp.BYTES, value);
+      putWrite(BatchFormat.STAMPED, key, shape, key.end() - Stamp.BYTES, value);
     } else {
-      putWrite(BatchFormat.PRIOR_ABSENT, key, key.end(), value);
+      putWrite(BatchFormat.PRIOR_ABSENT, key, shape, key.end(), value);
     }
   }
 
   /** Writes a key that held {@code prior}, or was absent if that is null. */
   public void replace(byte[] key, byte @Nullable [] value, @Nullable Versioned prior) {
-    replace(ByteSlice.of(key), ByteSlice.of(value), VersionSlice.of(prior));
+    replace(ByteSlice.of(key), shapeOf(key), ByteSlice.of(value), VersionSlice.of(prior));
   }
 
-  public void replace(ByteSlice key, ByteSlice value, VersionSlice prior) {
+  public void replace(ByteSlice key, int shape, ByteSlice value, VersionSlice prior) {
+    long age = firstSeqno + count - prior.seqno();
     if (prior.isAbsent()) {
-      insert(key, value);
+      insert(key, shape, value);
+    } else if (isCounter(value)) {
+      boolean tellsPrior = age >= FRESH_VERSIONS && prior.length() == Long.BYTES;
+      long counter = value.asLong();
+      putKey(
+          BatchFormat.COUNTER | (tellsPrior ? BatchFormat.PRIOR_PATCH : 0), key, shape, key.end());
+      putErratic(counter);
+      if (tellsPrior) {
+        out.putNumber(term - prior.term()).putErraticNumber(age);
+        putErratic(counter - prior.asLong());
+      }
+    } else if (age < FRESH_VERSIONS) {
+      write(key, shape, value);
+    } else {
+      patch(key, shape, value, prior, age);
+    }
+  }
+
+  private void patch(ByteSlice key, int shape, ByteSlice value, VersionSlice prior, long age) {
+    int head = sharedHead(value, prior);
+    int tail = sharedTail(value, prior, Math.min(value.length(), prior.length()) - head);
+    int middle = prior.length() - head - tail;
+    if (middle > LONGEST_PATCH) {
+      write(key, shape, value);
       return;
     }
-    long age = firstSeqno + count - prior.seqno();
-    if (age < FRESH_VERSIONS || (isCounter(value) && prior.length() != Long.BYTES)) {
-      write(key, value);
-    } else if (isCounter(value)) {
-      putWrite(BatchFormat.PRIOR_PATCH, key, key.end(), value);
-      out.putNumber(term - prior.term()).putNumber(age);
-      out.putSigned(value.asLong() - prior.asLong());
-    } else {
-      int head = sharedHead(value, prior);
-      int tail = sharedTail(value, prior, Math.min(value.length(), prior.length()) - head);
-      int middle = prior.length() - head - tail;
-      if (middle > LONGEST_PATCH) {
-        write(key, value);
-        return;
-      }
-      putWrite(BatchFormat.PRIOR_PATCH, key, key.end(), value);
-      out.putNumber(term - prior.term()).putNumber(age);
-      out.putNumber(head).putNumber(tail).putSized(prior.array(), prior.offset() + head, middle);
-    }
+    putWrite(BatchFormat.PRIOR_PATCH, key, shape, key.end(), value);
+    out.putNumber(term - prior.term()).putNumber(age);
+    out.putNumber(head).putNumber(tail).putSized(prior.array(), prior.offset() + head, middle);
   }
 
   public void endTransaction() {
@@ -194,42 +188,45 @@ public final class BatchWriter {
     return batch;
   }
 
-  private void putWrite(int priorTag, ByteSlice key, int keyEnd, ByteSlice value) {
-    int kind =
-        value.isAbsent()
-            ? BatchFormat.DELETE
-            : isCounter(value) ? BatchFormat.COUNTER : BatchFormat.PUT;
-    putKey(key.array(), key.offset() + putSpace(priorTag | kind, key), keyEnd);
-    if (kind == BatchFormat.COUNTER) {
-      out.putSigned(value.asLong());
-    } else if (kind == BatchFormat.PUT) {
+  private void putWrite(int priorTag, ByteSlice key, int shape, int keyEnd, ByteSlice value) {
+    if (isCounter(value)) {
+      putKey(priorTag | BatchFormat.COUNTER, key, shape, keyEnd);
+      putErratic(value.asLong());
+    } else if (value.isAbsent()) {
+      putKey(priorTag | BatchFormat.DELETE, key, shape, keyEnd);
+    } else {
+      putKey(priorTag | BatchFormat.PUT, key, shape, keyEnd);
       out.putSized(value);
     }
   }
 
-  /** Writes the tag and the key's space, and returns how many bytes of the key that covers. */
-  private int putSpace(int tag, ByteSlice key) {
+  /** Writes the tag, the key's space, and the key up to {@code end}. */
+  private void putKey(int tag, ByteSlice key, int shape, int end) {
     byte[] array = key.array();
-    int from = key.offset();
-    long head = Words.head(array, from, key.length());
-    for (int i = Math.max(0, spaces.size() - SPACES_SEARCHED); i < spaces.size(); i++) {
-      int length = spaceLengths[i % SPACES_SEARCHED];
-      if ((head & Words.mask(length)) == spaceHeads[i % SPACES_SEARCHED]
-          && key.length() >= length
-          && array[from + length - 1] == 0 // Tells apart most names that begin alike.
-          && (length <= Long.BYTES
-              || Arrays.equals(spaces.get(i), 0, length, array, from, from + length))) {
-        putTag(tag, i);
-        return length;
-      }
+    int at = key.offset();
+    int spaceLength = shape & 0xFF;
+    int space = spaces.find(out, array, at, spaceLength);
+    if (space == NameCodes.UNKNOWN) {
+      putTag(tag, spaces.next());
+      spell(spaces, array, at, spaceLength);
+    } else {
+      putTag(tag, space);
     }
-    int length = Space.prefixLength(array, from);
-    putTag(tag, spaces.size());
-    out.putSized(array, from, length);
-    spaceHeads[spaces.size() % SPACES_SEARCHED] = head & Words.mask(length);
-    spaceLengths[spaces.size() % SPACES_SEARCHED] = length;
-    spaces.add(Arrays.copyOfRange(array, from, from + length));
-    return length;
+    at += spaceLength;
+    for (int lengths = shape >>> Byte.SIZE; lengths != 0; lengths >>>= Byte.SIZE) {
+      int length = lengths & 0xFF;
+      int code = names.find(out, array, at, length);
+      if (code != NameCodes.UNKNOWN) {
+        out.putNumber(2L * code + 1);
+      } else if (names.isFull()) {
+        break;
+      } else {
+        out.putNumber(2L * names.next() + 1);
+        spell(names, array, at, length);
+      }
+      at += length + 1;
+    }
+    out.putNumber(2L * (end - at)).put(array, at, end - at);
   }
 
   private void putTag(int tag, int space) {
@@ -239,44 +236,25 @@ public final class BatchWriter {
     }
   }
 
-  private void putKey(byte[] key, int from, int end) {
-    int at = from;
-    for (int parts = 0; parts < BatchFormat.NAMES_IN_KEY; parts++) {
-      int length = partLength(key, at, end);
-      if (length < SHORTEST_NAME) {
-        break;
-      }
-      int code = names.find(out.array(), key, at, length);
-      if (code != NameCodes.UNKNOWN) {
-        out.putNumber(2L * code + 1);
-      } else if (names.isFull()) {
-        break;
-      } else {
-        out.putNumber(2L * names.next() + 1);
-        spell(key, at, length);
-      }
-      at += length + 1;
-    }
-    out.putNumber(2L * (end - at)).put(key, at, end - at);
-  }
-
   private void putName(ByteSlice name) {
-    int code = names.find(out.array(), name.array(), name.offset(), name.length());
+    int code = names.find(out, name.array(), name.offset(), name.length());
     out.putNumber(code == NameCodes.UNKNOWN ? names.next() : code);
     if (code == NameCodes.UNKNOWN) {
-      spell(name.array(), name.offset(), name.length());
+      spell(names, name.array(), name.offset(), name.length());
     }
   }
 
-  private void spell(byte[] name, int offset, int length) {
-    out.putSized(name, offset, length);
-    names.add(out.size() - length, length);
+  private void spell(NameCodes codes, byte[] name, int offset, int length) {
+    codes.add(out.putSized(name, offset, length), length);
   }
 
-  /** How many bytes come before the next slash, or zero if they are too many for a name. */
-  private static int partLength(byte[] key, int from, int end) {
-    int slash = Words.indexOf(key, (byte) '/', from, Math.min(end, from + Limits.NAME_CHARS + 1));
-    return slash < 0 ? 0 : slash - from;
+  /** Writes a signed number whose length the processor could not guess. */
+  private void putErratic(long value) {
+    out.putErraticNumber(value << 1 ^ value >> 63);
+  }
+
+  private static int shapeOf(byte[] key) {
+    return KeyShape.of(ByteSlice.of(key));
   }
 
   private static boolean isCounter(ByteSlice value) {

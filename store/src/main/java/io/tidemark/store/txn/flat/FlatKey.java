@@ -7,6 +7,7 @@ import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.VersionSlice;
+import io.tidemark.store.data.batch.KeyShape;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
 import java.util.ArrayList;
@@ -21,13 +22,16 @@ public final class FlatKey {
 
   private final ByteSlice key = new ByteSlice();
   private final ByteSlice value = new ByteSlice();
-  private final VersionSlice prior = new VersionSlice();
+  private final VersionSlice fetched = new VersionSlice();
 
-  /** The value that the run started from: the fetched one, or one that its rerun predicted. */
-  private final ByteSlice seen = new ByteSlice();
+  /** The key's newest write after the run's version, if it {@link #wasWrittenSince}. */
+  private final VersionSlice newer = new VersionSlice();
+
+  private final ByteSlice predicted = new ByteSlice();
 
   private int flags;
   private int hash;
+  private int shape;
   private int dateOffset;
   private boolean isAppended;
   private boolean wasWrittenSince;
@@ -41,7 +45,6 @@ public final class FlatKey {
   // What all of those bounds together allow.
   private long min;
   private long max;
-  private boolean mustExist;
 
   /** The counter after the adds. Set by {@link #resolve}. */
   private long total;
@@ -56,6 +59,11 @@ public final class FlatKey {
   /** The hash of the key, unless it {@link #isAppended}. */
   public int hash() {
     return hash;
+  }
+
+  /** See {@link KeyShape}. */
+  public int shape() {
+    return shape;
   }
 
   public StoredKey toStoredKey() {
@@ -82,7 +90,7 @@ public final class FlatKey {
 
   /** The key in the run's snapshot, and after {@link #catchUp} the key as it is now. */
   public VersionSlice prior() {
-    return prior;
+    return wasWrittenSince ? newer : fetched;
   }
 
   /** False after a blind write, unless the window has the key. */
@@ -105,7 +113,7 @@ public final class FlatKey {
 
   /** Takes the key's newest write after the run's version as its prior, if there is one. */
   void catchUp(Window window, long runSeqno) {
-    wasWrittenSince = !isAppended && window.findAbove(key, hash, runSeqno, prior);
+    wasWrittenSince = !isAppended && window.findAbove(key, hash, runSeqno, newer);
   }
 
   /** Whether what the run read is still so, as of the last {@link #catchUp}. */
@@ -114,7 +122,12 @@ public final class FlatKey {
     boolean wasAbsent = has(RunFormat.FETCHED) && !has(RunFormat.FOUND);
     return !isRead()
         || (!(wasWrittenSince && has(RunFormat.READS_VERSION) && !wasAbsent)
-            && seen.matches(prior));
+            && seen().matches(prior()));
+  }
+
+  /** The value that the run started from: the fetched one, or one that its rerun predicted. */
+  private ByteSlice seen() {
+    return has(RunFormat.PREDICTED | RunFormat.PREDICTED_ABSENT) ? predicted : fetched;
   }
 
   boolean hasAdd() {
@@ -123,7 +136,7 @@ public final class FlatKey {
 
   /** Whether any adds come to the sum that the run could foresee. */
   boolean addsToWhatWasSeen() {
-    return !hasAdd() || has(RunFormat.SET) || seen.matches(prior);
+    return !hasAdd() || has(RunFormat.SET) || seen().matches(prior());
   }
 
   /** Sums the adds and the prior, and returns false if that fails or breaks a bound. */
@@ -133,11 +146,11 @@ public final class FlatKey {
 
   /** The same, if the key is going to be as the run saw it. */
   boolean predict() {
-    return addTo(has(RunFormat.SET) ? value : seen);
+    return addTo(has(RunFormat.SET) ? value : seen());
   }
 
   private boolean addTo(ByteSlice base) {
-    if (base.isAbsent() ? mustExist : base.length() != Long.BYTES) {
+    if (base.isAbsent() ? has(RunFormat.MUST_EXIST) : base.length() != Long.BYTES) {
       return false;
     }
     long before = base.isAbsent() ? 0 : base.asLong();
@@ -147,7 +160,7 @@ public final class FlatKey {
 
   /** What the adds start from. */
   ByteSlice base() {
-    return has(RunFormat.SET) ? value : prior;
+    return has(RunFormat.SET) ? value : prior();
   }
 
   long delta() {
@@ -171,41 +184,57 @@ public final class FlatKey {
 
   /** Reads the run's next key. */
   void read(ByteReader in, ByteSlice arguments, List<byte[]> attached) {
-    flags = (int) in.getNumber();
-    in.getSized(key);
+    long head = in.getLong();
+    byte[] array = in.array();
+    int length = (int) (head >>> RunFormat.LENGTH_SHIFT) & 0xFFFFFF;
+    int at = in.skip(length);
+    flags = (char) head;
+    shape = (int) (head >>> RunFormat.SHAPE_SHIFT);
+    key.set(array, at, length);
     isAppended = Stamp.isUnsequenced(key);
     hash = isAppended ? 0 : StoredKey.hash(key);
     wasWrittenSince = false;
-    if (has(RunFormat.VALUE_ATTACHED)) {
-      getAttached(in, attached, value);
-    } else if (has(RunFormat.PUT)) {
-      Delta.get(in, arguments, value);
+    dateOffset = KeyAccess.UNDATED;
+    if (has(RunFormat.PUT)) {
+      readValue(in, arguments, attached);
     } else {
       value.setAbsent();
     }
-    dateOffset =
-        has(RunFormat.DATED)
-            ? in.getInt(value.length() - LedgerTime.DATE_BYTES)
-            : KeyAccess.UNDATED;
-    if (has(RunFormat.FOUND)) {
-      prior.setVersion(in.getNumber(), in.getNumber());
-      if (has(RunFormat.FETCHED_ATTACHED)) {
-        getAttached(in, attached, prior);
-      } else {
-        Delta.get(in, value, prior);
-      }
+    if (has(RunFormat.FETCHED_COUNTER)) {
+      fetched.setVersion(in.getNumber(), in.getLong());
+      fetched.set(array, in.skip(Long.BYTES), Long.BYTES);
+    } else if (has(RunFormat.FOUND)) {
+      readFetched(in, attached);
     } else {
-      prior.setAbsent();
+      fetched.setAbsent();
     }
     if (has(RunFormat.PREDICTED)) {
-      in.getSized(seen);
+      in.getSized(predicted);
     } else if (has(RunFormat.PREDICTED_ABSENT)) {
-      seen.setAbsent();
-    } else {
-      seen.set(prior);
+      predicted.setAbsent();
     }
     if (hasAdd()) {
       readAdds(in);
+    }
+  }
+
+  private void readValue(ByteReader in, ByteSlice arguments, List<byte[]> attached) {
+    if (has(RunFormat.VALUE_ATTACHED)) {
+      getAttached(in, attached, value);
+    } else {
+      Delta.get(in, arguments, value);
+    }
+    if (has(RunFormat.DATED)) {
+      dateOffset = in.getInt(value.length() - LedgerTime.DATE_BYTES);
+    }
+  }
+
+  private void readFetched(ByteReader in, List<byte[]> attached) {
+    fetched.setVersion(in.getNumber(), in.getLong());
+    if (has(RunFormat.FETCHED_ATTACHED)) {
+      getAttached(in, attached, fetched);
+    } else {
+      Delta.get(in, value, fetched);
     }
   }
 
@@ -213,8 +242,9 @@ public final class FlatKey {
   void clear() {
     key.setAbsent();
     value.setAbsent();
-    prior.setAbsent();
-    seen.setAbsent();
+    fetched.setAbsent();
+    newer.setAbsent();
+    predicted.setAbsent();
   }
 
   private static void getAttached(ByteReader in, List<byte[]> attached, ByteSlice into) {
@@ -223,12 +253,10 @@ public final class FlatKey {
   }
 
   private void readAdds(ByteReader in) {
-    delta = in.getSigned();
-    int limits = in.getByte();
-    mustExist = (limits & RunFormat.MUST_EXIST) != 0;
-    min = (limits & RunFormat.HAS_MIN) == 0 ? Long.MIN_VALUE : in.getSigned();
-    max = (limits & RunFormat.HAS_MAX) == 0 ? Long.MAX_VALUE : in.getSigned();
-    boundsLength = limits == 0 ? 0 : in.getLength();
+    delta = in.getLong();
+    min = has(RunFormat.HAS_MIN) ? in.getLong() : Long.MIN_VALUE;
+    max = has(RunFormat.HAS_MAX) ? in.getLong() : Long.MAX_VALUE;
+    boundsLength = has(RunFormat.LIMITS) ? in.getLength() : 0;
     boundsAt = in.skip(boundsLength);
   }
 

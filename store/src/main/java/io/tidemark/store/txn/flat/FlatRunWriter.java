@@ -3,10 +3,12 @@ package io.tidemark.store.txn.flat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Bound;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.data.batch.KeyShape;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import java.util.ArrayList;
@@ -48,7 +50,7 @@ public final class FlatRunWriter {
   /** Encodes a run for the sequencer of this process. */
   public static RunBytes local(RunHeader header, List<KeyAccess> accesses) {
     int usualBytes = header.requestKey() == null ? 64 : 160;
-    var out = new ByteWriter(usualBytes + header.body().length() + 72 * accesses.size());
+    var out = new ByteWriter(usualBytes + header.body().length() + 88 * accesses.size());
     var writer = new FlatRunWriter(out, false);
     writer.putHeader(header, null);
     out.putNumber(accesses.size());
@@ -117,9 +119,9 @@ public final class FlatRunWriter {
 
   private void putKey(KeyAccess access, byte[] arguments) {
     int keyStart = out.size();
+    byte[] key = access.key.bytes();
     int flags = flagsOf(access);
-    out.putNumber(flags);
-    put(access.key.bytes());
+    out.putLong(0).put(key, 0, key.length);
     if (access.value != null) {
       putValue(access.value, arguments);
     }
@@ -136,8 +138,13 @@ public final class FlatRunWriter {
       put(Objects.requireNonNull(access.seen));
     }
     if (access.hasAdd()) {
-      putAdds(access.delta(), access.bounds());
+      flags |= putAdds(access.delta(), access.bounds());
     }
+    long shape = KeyShape.of(ByteSlice.of(key));
+    ByteWriter.LONG.set(
+        out.array(),
+        keyStart,
+        shape << RunFormat.SHAPE_SHIFT | (long) key.length << RunFormat.LENGTH_SHIFT | flags);
   }
 
   private void putValue(byte[] value, byte[] source) {
@@ -153,7 +160,8 @@ public final class FlatRunWriter {
     return !isShipped && value != null && value.length >= SHORTEST_ATTACHED;
   }
 
-  private void putAdds(long delta, List<Bound> all) {
+  /** Returns the flags of their limits. */
+  private int putAdds(long delta, List<Bound> all) {
     long min = Long.MIN_VALUE;
     long max = Long.MAX_VALUE;
     int limits = 0;
@@ -165,12 +173,12 @@ public final class FlatRunWriter {
     }
     limits |= min == Long.MIN_VALUE ? 0 : RunFormat.HAS_MIN;
     limits |= max == Long.MAX_VALUE ? 0 : RunFormat.HAS_MAX;
-    out.putSigned(delta).putByte(limits);
+    out.putLong(delta);
     if (min != Long.MIN_VALUE) {
-      out.putSigned(min);
+      out.putLong(min);
     }
     if (max != Long.MAX_VALUE) {
-      out.putSigned(max);
+      out.putLong(max);
     }
     if (limits != 0) {
       int list = out.beginSized();
@@ -179,11 +187,16 @@ public final class FlatRunWriter {
       }
       out.endSized(list);
     }
+    return limits;
   }
 
   /** Returns false if the fetched value takes too much to be shipped. */
   private boolean putFetched(Versioned fetched, byte @Nullable [] value) {
-    int valueStart = out.putNumber(fetched.term()).putNumber(fetched.seqno()).size();
+    int valueStart = out.putNumber(fetched.term()).putLong(fetched.seqno()).size();
+    if (fetched.value().length == Long.BYTES) {
+      out.put(fetched.value(), 0, Long.BYTES);
+      return true;
+    }
     putValue(fetched.value(), isShipped && value != null ? value : NOTHING);
     return !isShipped || out.size() - valueStart <= MOST_FETCHED_BYTES;
   }
@@ -216,6 +229,7 @@ public final class FlatRunWriter {
     return flags
         | (isAttached(access.value) ? RunFormat.VALUE_ATTACHED : 0)
         | (isAttached(fetched) ? RunFormat.FETCHED_ATTACHED : 0)
+        | (fetched != null && fetched.length == Long.BYTES ? RunFormat.FETCHED_COUNTER : 0)
         | (access.isFetched ? RunFormat.FETCHED : 0)
         | (access.fetched != null ? RunFormat.FOUND : 0)
         | (access.isSet ? RunFormat.SET : 0)

@@ -1,16 +1,18 @@
 package io.tidemark.store.txn.flat;
 
 /**
- * The constants of a run's bytes. Numbers are variable-length, and text and bytes are sized.
+ * The constants of a run's bytes. Numbers are variable-length, but take eight bytes where they are
+ * in capitals, and text and bytes are sized.
  *
  * <pre>
  * run      = code, term, seqno, millis, life, earliest date, run nanos, envelope, [call], count, key*
  * envelope = role, caller, verdict, procedure, packed request ID,
  *            [eight bytes of fingerprint, key of the request's row], body, WITH_CALL or 0
  * call     = arguments, sized (request ID, first attempt, serial)
- * key      = flags, stored key, [value], [date's offset], [term, seqno, fetched value],
+ * key      = head, stored key, [value], [date's offset], [term, SEQNO, fetched value],
  *            [predicted value], [adds]
- * adds     = signed sum, limits, [signed min], [signed max], [sized bound*]
+ * head     = eight bytes: the key's shape, its length and the flags
+ * adds     = SUM, [MIN], [MAX], [sized bound*]
  * bound    = NEW_BOUND, a {@link BoundCodec}'s bytes | where in the run those bytes already are
  * </pre>
  *
@@ -51,12 +53,19 @@ final class RunFormat {
   static final int VALUE_ATTACHED = 1 << 10;
   static final int FETCHED_ATTACHED = 1 << 11;
 
+  /** The fetched value is eight bytes, which follow as they are. */
+  static final int FETCHED_COUNTER = 1 << 12;
+
   // The limits of a key's adds, which are all its bounds together. The bounds themselves follow
-  // only
-  // if there are limits, and are read only to give the reason for a decline.
-  static final int HAS_MIN = 1;
-  static final int HAS_MAX = 1 << 1;
-  static final int MUST_EXIST = 1 << 2;
+  // only if there are limits, and are read only to give the reason for a decline.
+  static final int HAS_MIN = 1 << 13;
+  static final int HAS_MAX = 1 << 14;
+  static final int MUST_EXIST = 1 << 15;
+  static final int LIMITS = HAS_MIN | HAS_MAX | MUST_EXIST;
+
+  // Where a key's head has its other parts.
+  static final int LENGTH_SHIFT = 16;
+  static final int SHAPE_SHIFT = 40;
 
   static final int NEW_BOUND = 0;
 

@@ -191,7 +191,7 @@ final class OpenBatch {
       LedgerTime.writeDate(value.array(), row.dateOffset(), dateMillis);
     }
     window.write(term, seqno, key, StoredKey.hash(key), value);
-    writer.insert(key, value);
+    writer.insert(key, row.shape(), value);
   }
 
   private void write(long seqno, FlatKey write) {
@@ -201,9 +201,9 @@ final class OpenBatch {
     }
     window.write(term, seqno, write.key(), write.hash(), value);
     if (write.isPriorKnown()) {
-      writer.replace(write.key(), value, write.prior());
+      writer.replace(write.key(), write.shape(), value, write.prior());
     } else {
-      writer.write(write.key(), value);
+      writer.write(write.key(), write.shape(), value);
     }
   }
 }
