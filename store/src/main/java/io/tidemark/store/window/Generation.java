@@ -34,7 +34,7 @@ final class Generation {
   /** Clients choose table names, so scans of tables that hold nothing must not pile up. */
   private static final int MAX_EMPTY_SPACES = 256;
 
-  private static final int MOST_STAGED = 64;
+  private static final int WRITES_PER_MARK = 64;
 
   /** Fewer drained keys than this are quicker to pass over than the others are to sort again. */
   private static final int LEAST_DRAINED_KEYS = 32;
@@ -57,13 +57,8 @@ final class Generation {
   /** The address of each write, in the order written. */
   private final int[] writes;
 
-  // The writes that are staged: appended, and not yet linked.
-  private final int[] stagedHashes = new int[MOST_STAGED];
-  private final int[] stagedAddresses = new int[MOST_STAGED];
-  private int staged;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
-  private int prefetchSink;
+  /** The last sequence number among each 64 writes. Only the writer uses it. */
+  private final long[] marks;
 
   private final AtomicInteger size = new AtomicInteger();
   private final Map<Space, SortedTable> sorted = new ConcurrentHashMap<>();
@@ -73,6 +68,7 @@ final class Generation {
     this.slots = new long[Integer.highestOneBit(capacity * 2 - 1) * 2];
     this.filter = new long[Math.max(1, slots.length / 16)];
     this.writes = new int[capacity];
+    this.marks = new long[Math.ceilDiv(capacity, WRITES_PER_MARK)];
   }
 
   long firstSeqno() {
@@ -98,28 +94,24 @@ final class Generation {
     int address = arena.append(term, seqno, key, value);
     int count = size.getPlain();
     writes[count] = address;
+    marks[count / WRITES_PER_MARK] = seqno;
     size.setRelease(count + 1);
     return address;
   }
 
-  /**
-   * Links a write at the next {@link #linkStaged}, or sooner. Linking many at once overlaps their
-   * waits for memory, which are most of what a write costs.
-   */
-  void stage(int hash, int address) {
-    stagedHashes[staged] = hash;
-    stagedAddresses[staged++] = address;
-    if (staged == MOST_STAGED) {
-      linkStaged();
+  /** No write at or below this address is above the sequence number. For the writer only. */
+  int addressThrough(long seqno) {
+    int low = 0;
+    int high = size.getPlain() / WRITES_PER_MARK;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (marks[middle] <= seqno) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-  }
-
-  void linkStaged() {
-    prefetchSink += prefetchSlots(stagedHashes, staged);
-    for (int i = 0; i < staged; i++) {
-      link(stagedHashes[i], stagedAddresses[i]);
-    }
-    staged = 0;
+    return low == 0 ? Arena.NONE : writes[low * WRITES_PER_MARK - 1];
   }
 
   /** Makes a write its key's newest version. The key's earlier writes must be linked by now. */
@@ -146,9 +138,18 @@ final class Generation {
     return address == Arena.NONE ? null : arena.version(address);
   }
 
-  /** The same without a copy. Returns whether it found one. */
-  boolean find(ByteSlice key, int hash, long after, long upTo, VersionSlice into) {
-    int address = firstOf(key.array(), key.offset(), key.end(), chainOf(hash), after, upTo);
+  /**
+   * The same without a copy. Returns whether it found one.
+   *
+   * @param oldAddress its {@link #addressThrough} for {@code after}, which spares loading old
+   *     versions
+   */
+  boolean find(ByteSlice key, int hash, long after, int oldAddress, long upTo, VersionSlice into) {
+    int chain = chainOf(hash);
+    if (chain <= oldAddress) {
+      return false;
+    }
+    int address = firstOf(key.array(), key.offset(), key.end(), chain, after, upTo);
     if (address != Arena.NONE) {
       arena.version(address, into);
     }
@@ -202,14 +203,24 @@ final class Generation {
     return true;
   }
 
-  /** Starts loading the newest version with each hash, once its slot has been prefetched. */
-  int prefetchVersions(int[] hashes, int count) {
-    int sum = 0;
+  /**
+   * Starts loading the newest version with each hash if it is above an address, once its slot has
+   * been prefetched. It tries only a hash's first slot, and has no branch that could be guessed
+   * wrong.
+   */
+  int prefetchVersions(int[] hashes, int count, int oldAddress) {
+    int[] addresses = new int[count];
+    int found = 0;
     for (int i = 0; i < count; i++) {
-      int address = chainOf(hashes[i]);
-      if (address != Arena.NONE) {
-        sum += arena.touch(address);
-      }
+      // This is the address if the slot has the hash, and otherwise out of an address's range.
+      long address =
+          (long) SLOT.getAcquire(slots, hashes[i] & (slots.length - 1)) ^ ((long) hashes[i] << 32);
+      addresses[found] = (int) address;
+      found += (int) ((((address >>> 32) - 1) & (oldAddress - address)) >>> 63);
+    }
+    int sum = 0;
+    for (int i = 0; i < found; i++) {
+      sum += arena.touch(addresses[i]);
     }
     return sum;
   }

@@ -109,13 +109,27 @@ final class Versions {
     return null;
   }
 
-  /** Points {@code into} at the key's newest write, if that is above {@code after}. */
-  boolean findAbove(ByteSlice key, int hash, long after, VersionSlice into) {
+  /**
+   * See {@link Generation#addressThrough}. It is of the generation that holds the sequence number.
+   */
+  int addressThrough(long seqno) {
     for (Slice slice : slices) {
-      if (slice.generation.find(key, hash, after, slice.limit, into)) {
+      if (slice.generation.firstSeqno() <= seqno) {
+        return slice.generation.addressThrough(seqno);
+      }
+    }
+    return Arena.NONE;
+  }
+
+  /** Points {@code into} at the key's newest write, if that is above {@code after}. */
+  boolean findAbove(ByteSlice key, int hash, long after, int oldAddress, VersionSlice into) {
+    for (Slice slice : slices) {
+      boolean isLast = slice.generation.firstSeqno() <= after;
+      if (slice.generation.find(
+          key, hash, after, isLast ? oldAddress : Arena.NONE, slice.limit, into)) {
         return true;
       }
-      if (slice.generation.firstSeqno() <= after) {
+      if (isLast) {
         break;
       }
     }
@@ -123,7 +137,7 @@ final class Versions {
   }
 
   /** See {@link Window#prefetch}. */
-  int prefetch(int[] hashes, int count, long after) {
+  int prefetch(int[] hashes, int count, long after, int oldAddress) {
     int needed = Math.min(slices.length, 1);
     while (needed < Math.min(slices.length, PREFETCHED_GENERATIONS)
         && slices[needed - 1].generation.firstSeqno() > after) {
@@ -134,7 +148,9 @@ final class Versions {
       sum += slices[i].generation.prefetchSlots(hashes, count);
     }
     for (int i = 0; i < needed; i++) {
-      sum += slices[i].generation.prefetchVersions(hashes, count);
+      Generation generation = slices[i].generation;
+      int skipped = generation.firstSeqno() <= after ? oldAddress : Arena.NONE;
+      sum += generation.prefetchVersions(hashes, count, skipped);
     }
     return sum;
   }

@@ -24,6 +24,8 @@ public final class Window {
   /** No run is this old when it gets its ID, so an earlier time means that clocks were set back. */
   private static final long SET_BACK_MILLIS = 60_000;
 
+  private static final int MOST_STAGED = 64;
+
   /** Is shown writes, for as long as it returns true. */
   @FunctionalInterface
   public interface Visitor {
@@ -34,6 +36,18 @@ public final class Window {
   private final BatchReader reader = new BatchReader();
   private final ByteSlice readKey = new ByteSlice();
   private final ByteSlice readValue = new ByteSlice();
+
+  // The writes that are staged: appended to the growing generation, and not yet linked.
+  private final int[] stagedHashes = new int[MOST_STAGED];
+  private final int[] stagedAddresses = new int[MOST_STAGED];
+  private int staged;
+
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
+  private int prefetchSink;
+
+  // The last answer of addressThrough. The runs of one proposal all ask for the same.
+  private long askedSeqno = -1;
+  private int askedAddress;
 
   private Versions versions;
   private @Nullable Generation growing;
@@ -78,7 +92,7 @@ public final class Window {
       }
       noteSetting(reader.seqno(), readKey);
       Generation generation = growingFor(reader.seqno());
-      generation.stage(
+      stage(
           StoredKey.hash(readKey),
           generation.append(batch.term(), reader.seqno(), readKey, readValue));
     }
@@ -128,7 +142,7 @@ public final class Window {
     int address = generation.append(term, seqno, key, value);
     // An appended row's key holds its sequence number, so its slot could not be prefetched.
     if (isAppended(key)) {
-      generation.stage(hash, address);
+      stage(hash, address);
     } else {
       generation.link(hash, address);
     }
@@ -163,7 +177,7 @@ public final class Window {
     if (isAppended(key)) {
       linkStaged();
     }
-    return versions.findAbove(key, hash, after, into);
+    return versions.findAbove(key, hash, after, addressThrough(after), into);
   }
 
   /**
@@ -173,7 +187,8 @@ public final class Window {
    * @return a meaningless number, to be kept so that the compiler keeps the loads
    */
   public int prefetch(int[] hashes, int count, long after) {
-    return versions.prefetch(hashes, count, after);
+
+    return versions.prefetch(hashes, count, after, addressThrough(after));
   }
 
   /** Some key in the spans that was written above {@code after}, the open batch included. */
@@ -201,7 +216,7 @@ public final class Window {
   public void rollbackTo(TxId position) {
     requireUncommitted(position);
     if (writtenSeqno > position.seqno()) {
-      versions = versions.upTo(position.seqno());
+      setVersions(versions.upTo(position.seqno()));
       growing = null;
       writtenSeqno = position.seqno();
     }
@@ -227,7 +242,7 @@ public final class Window {
   /** Starts again, empty, over other committed state. */
   public void reset(TxId position) {
     lineage = lineage.endAt(Math.min(committed.seqno(), position.seqno()));
-    versions = Versions.emptyAt(position.seqno());
+    setVersions(Versions.emptyAt(position.seqno()));
     growing = null;
     writtenSeqno = 0;
     dateMillis = 0;
@@ -244,7 +259,7 @@ public final class Window {
         Math.min(Math.min(drainedSeqno, committed.seqno()), Math.min(heldSeqno, queueSeqno));
     Versions kept = versions.without(seqno, SPARED_GENERATIONS);
     if (kept.floor() > versions.floor()) {
-      versions = kept;
+      setVersions(kept);
       publish();
     }
   }
@@ -274,10 +289,40 @@ public final class Window {
     return key.firstByte() == Family.RECORD.code();
   }
 
-  private void linkStaged() {
-    if (growing != null) {
-      growing.linkStaged();
+  private int addressThrough(long seqno) {
+    if (seqno != askedSeqno) {
+      askedSeqno = seqno;
+      askedAddress = versions.addressThrough(seqno);
     }
+    return askedAddress;
+  }
+
+  /**
+   * Links a write at the next {@link #linkStaged}, or sooner. Linking many at once overlaps their
+   * waits for memory, which are most of what a write costs.
+   */
+  private void stage(int hash, int address) {
+    stagedHashes[staged] = hash;
+    stagedAddresses[staged++] = address;
+    if (staged == MOST_STAGED) {
+      linkStaged();
+    }
+  }
+
+  private void linkStaged() {
+    Generation generation = growing;
+    if (generation != null) {
+      prefetchSink += generation.prefetchSlots(stagedHashes, staged);
+      for (int i = 0; i < staged; i++) {
+        generation.link(stagedHashes[i], stagedAddresses[i]);
+      }
+    }
+    staged = 0;
+  }
+
+  private void setVersions(Versions next) {
+    versions = next;
+    askedSeqno = -1;
   }
 
   private Generation growingFor(long seqno) {
@@ -286,7 +331,7 @@ public final class Window {
       linkStaged();
       generation = new Generation(seqno, generationWrites);
       growing = generation;
-      versions = versions.with(generation);
+      setVersions(versions.with(generation));
     }
     writtenSeqno = seqno;
     return generation;

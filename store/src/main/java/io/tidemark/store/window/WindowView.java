@@ -107,7 +107,7 @@ public final class WindowView {
         hashes[missing++] = keys[i].hashCode();
       }
     }
-    hashes[keys.length] = versions.prefetch(hashes, missing, drained);
+    hashes[keys.length] = versions.prefetch(hashes, missing, drained, Arena.NONE);
     for (int i = 0; i < keys.length; i++) {
       if (values[i] == null) {
         values[i] = find(keys[i], drained, upTo);
