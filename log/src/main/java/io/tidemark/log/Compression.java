@@ -37,6 +37,7 @@ public final class Compression {
   private static final int LEAST_WORTH_SAMPLING = 32 << 10;
   private static final int SAMPLE_PIECES = 4;
   private static final int PIECE_BYTES = 1024;
+  private static final int GLANCED_BYTES = 128;
 
   // Contexts hold native memory, so they are reused. There are as many as were ever busy at once.
   private static final Deque<ZstdCompressCtx> PACKERS = new ConcurrentLinkedDeque<>();
@@ -70,7 +71,7 @@ public final class Compression {
 
   /** Tries pieces from all over a large input, which is left alone if it is encrypted or packed. */
   private static boolean mayShrink(byte[] plain) {
-    if (plain.length < LEAST_WORTH_SAMPLING) {
+    if (plain.length < LEAST_WORTH_SAMPLING || isMostlyText(plain)) {
       return true;
     }
     byte[] sample = new byte[SAMPLE_PIECES * PIECE_BYTES];
@@ -79,6 +80,15 @@ public final class Compression {
           plain, i * (plain.length / SAMPLE_PIECES), sample, i * PIECE_BYTES, PIECE_BYTES);
     }
     return compress(sample, THOROUGH).length < sample.length - sample.length / 16;
+  }
+
+  /** A glance that costs a fiftieth of a trial: half of all random bytes have their top bit set. */
+  private static boolean isMostlyText(byte[] plain) {
+    int high = 0;
+    for (int i = 0; i < GLANCED_BYTES; i++) {
+      high += plain[i * (plain.length / GLANCED_BYTES)] >>> 31;
+    }
+    return high < GLANCED_BYTES / 3;
   }
 
   private static byte[] compress(byte[] plain, int level) {
