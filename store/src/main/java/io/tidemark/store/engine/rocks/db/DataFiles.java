@@ -10,13 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +45,7 @@ public final class DataFiles {
   private static final int READ_BYTES = 1 << 20;
 
   private static final int WRITE_TRIES = 3;
+  private static final String BADLY_STORED = "the disk did not store what it was given: ";
 
   private DataFiles() {}
 
@@ -95,15 +94,14 @@ public final class DataFiles {
     }
   }
 
-  /** Has some tables written until the disk holds them rightly. The writer returns their paths. */
-  public static void writeChecked(Supplier<List<Path>> write) {
+  /** Runs a writer of tables again, as long as it fails a {@link #checkJustWritten}. */
+  public static void writeUntilSound(Runnable write) {
     for (int tries = 1; ; tries++) {
-      List<Path> tables = write.get();
       try {
-        tables.forEach(DataFiles::checkJustWritten);
+        write.run();
         return;
       } catch (EngineException e) {
-        if (tries == WRITE_TRIES) {
+        if (tries == WRITE_TRIES || !String.valueOf(e.getMessage()).startsWith(BADLY_STORED)) {
           throw e;
         }
         LOG.error("A table is written again, as {}", e.getMessage());
@@ -119,10 +117,7 @@ public final class DataFiles {
     try {
       checkBlocks(table);
     } catch (EngineException e) {
-      throw new EngineException(
-          EngineException.Kind.FAILED,
-          "the disk did not store what it was given: " + e.getMessage(),
-          null);
+      throw new EngineException(EngineException.Kind.FAILED, BADLY_STORED + e.getMessage(), null);
     }
   }
 

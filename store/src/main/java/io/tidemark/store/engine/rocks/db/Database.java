@@ -59,7 +59,7 @@ public final class Database implements AutoCloseable {
   private final RocksDB rocks;
   private final Map<Column, ColumnFamilyHandle> columns = new EnumMap<>(Column.class);
   private final Map<Column, Options> fileOptions = new EnumMap<>(Column.class);
-  private final boolean directIo;
+  private final long directBlockBytes;
 
   /** Kept, so that its memory is reused. */
   private final WriteBatch batch = new WriteBatch();
@@ -84,7 +84,8 @@ public final class Database implements AutoCloseable {
   private Database(Path folder, long memoryBytes, boolean isDamaged) {
     this.folder = folder;
     this.tuning = new Tuning(memoryBytes);
-    directIo = !isDamaged && Platform.allowsDirectIo(folder);
+    boolean directIo = !isDamaged && Platform.allowsDirectIo(folder);
+    directBlockBytes = directIo ? Platform.blockBytes(folder) : 0;
     DBOptions options = tuning.database(directIo);
     List<ColumnFamilyDescriptor> wanted = new ArrayList<>();
     for (Column column : Column.stored()) {
@@ -227,9 +228,9 @@ public final class Database implements AutoCloseable {
     }
   }
 
-  /** Whether files in its folder are written past the page cache. */
-  public boolean usesDirectIo() {
-    return directIo;
+  /** The unit in which files in its folder can be written past the page cache, or else zero. */
+  public long directBlockBytes() {
+    return directBlockBytes;
   }
 
   /** Reads one of a column's tables by itself. Close it before the database. */

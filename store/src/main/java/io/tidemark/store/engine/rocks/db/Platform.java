@@ -11,6 +11,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import org.rocksdb.Env;
@@ -125,6 +126,16 @@ public final class Platform {
 
   private static long allowedMemoryBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** The block size of the file system that a folder is to lie in, or zero if Java cannot tell. */
+  static long blockBytes(Path folder) {
+    try {
+      return Files.getFileStore(Files.exists(folder) ? folder : folder.resolveSibling("."))
+          .getBlockSize();
+    } catch (IOException mountNotListed) {
+      return 0;
+    }
   }
 
   /** Whether files in this folder can bypass the page cache. */

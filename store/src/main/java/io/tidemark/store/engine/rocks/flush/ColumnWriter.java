@@ -56,14 +56,10 @@ final class ColumnWriter {
   }
 
   /**
-   * Writes each row's newest state, syncs the files and reads them back. The observer is shown
-   * every row once, even if the files have to be written again.
+   * Writes each row's newest state and shows it to the observer, syncs the files and reads them
+   * back.
    */
   void write(SortedRows rows, Consumer<BufferedRow> observer) {
-    DataFiles.writeChecked(() -> writeOnce(rows, paths.isEmpty() ? observer : _ -> {}));
-  }
-
-  private List<Path> writeOnce(SortedRows rows, Consumer<BufferedRow> observer) {
     try {
       rows.forEach(
           row -> {
@@ -76,12 +72,11 @@ final class ColumnWriter {
             }
           });
       tables.getLast().finish();
-      return paths;
+      paths.forEach(DataFiles::checkJustWritten);
     } catch (IOException e) {
       throw EngineFailures.of(e, database.folder());
     } finally {
       tables.forEach(TableWriter::close);
-      tables.clear();
     }
   }
 
@@ -116,10 +111,8 @@ final class ColumnWriter {
     if (!tables.isEmpty()) {
       tables.getLast().finish();
     }
-    if (paths.size() == tables.size()) {
-      paths.add(newPath.get());
-    }
-    tables.add(new TableWriter(paths.get(tables.size()), shape, database.usesDirectIo()));
+    paths.add(newPath.get());
+    tables.add(new TableWriter(paths.getLast(), shape, database.directBlockBytes()));
     if (prefixLength > 0) {
       // Makes all files with this prefix overlap, or RocksDB would never merge them.
       tables.getLast().delete(prefixedKey.array(), prefixLength);

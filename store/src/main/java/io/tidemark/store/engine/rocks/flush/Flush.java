@@ -9,6 +9,7 @@ import io.tidemark.store.engine.rocks.cache.CacheWriter;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.StateHeader;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * which are large values, the list of undo runs and the position, go to RocksDB as one write, whose
  * own flush commits the whole. A step that fails may be run again.
  *
- * <p>A helper writes the files of the write-once columns, which are about half of the work.
+ * <p>A helper writes the files of the write-once columns, which are about a third of the work.
  */
 final class Flush {
   private final Database database;
@@ -92,10 +93,7 @@ final class Flush {
 
   void run(ExecutorService helper) {
     if (files == null) {
-      try (var undo =
-          new UndoMerge(sealed.runs(), database, StagedFiles.nameOf(number, Column.UNDO))) {
-        database.gather(writes -> stage(writes, undo, helper));
-      }
+      DataFiles.writeUntilSound(() -> stage(helper));
     }
     StagedFiles staged = Objects.requireNonNull(files);
     if (!written) {
@@ -121,6 +119,13 @@ final class Flush {
     buffer.noteFlushed();
     sealed.release();
     buffer.references().release();
+  }
+
+  private void stage(ExecutorService helper) {
+    String undoName = StagedFiles.nameOf(number, Column.UNDO);
+    try (var undo = new UndoMerge(sealed.runs(), database, undoName)) {
+      database.gather(writes -> stage(writes, undo, helper));
+    }
   }
 
   /** Sorts each column once, for its file or for the write, and for the undo run. */

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -34,7 +35,7 @@ final class TableOutput implements AutoCloseable {
   private static final int TRAILER_BYTES = 1 + Integer.BYTES;
   private static final int PIECE_BYTES = 256 << 10;
 
-  /** No file system has larger blocks, of which direct I/O takes only whole ones. */
+  /** Direct I/O takes only whole blocks, and is not used where they are larger than this. */
   private static final int MOST_BLOCK_BYTES = 64 << 10;
 
   private static final XXHash64 CHECKSUM = XXHashFactory.safeInstance().hash64();
@@ -50,14 +51,15 @@ final class TableOutput implements AutoCloseable {
   private long writtenBytes;
   private boolean isClosed;
 
-  /** With {@code direct}, it writes past the page cache if the file system's blocks allow. */
-  TableOutput(Path path, boolean direct) throws IOException {
+  /** It writes past the page cache if the file system's blocks allow. */
+  TableOutput(Path path, long directBlockBytes) throws IOException {
     // A file that a crash has left may be a second name of one that RocksDB uses.
     Files.deleteIfExists(path);
-    Files.createFile(path);
-    blockBytes = direct ? (int) Files.getFileStore(path).getBlockSize() : 1;
-    isDirect = direct && MOST_BLOCK_BYTES % blockBytes == 0;
-    file = FileChannel.open(path, WRITE, isDirect ? directOption() : WRITE);
+    isDirect = directBlockBytes > 0 && MOST_BLOCK_BYTES % directBlockBytes == 0;
+    blockBytes = isDirect ? (int) directBlockBytes : 1;
+    file =
+        FileChannel.open(
+            path, StandardOpenOption.CREATE_NEW, WRITE, isDirect ? directOption() : WRITE);
     piece = Objects.requireNonNullElseGet(SPARE_PIECES.poll(), TableOutput::newPiece).clear();
   }
 
@@ -78,9 +80,7 @@ final class TableOutput implements AutoCloseable {
   void finish(ByteWriter footer) throws IOException {
     append(footer);
     long size = size();
-    if (isDirect) {
-      piece.position(Math.ceilDiv(piece.position(), blockBytes) * blockBytes);
-    }
+    piece.position(Math.ceilDiv(piece.position(), blockBytes) * blockBytes);
     writePiece();
     file.truncate(size).force(true);
   }

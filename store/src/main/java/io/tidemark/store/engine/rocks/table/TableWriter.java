@@ -56,10 +56,12 @@ public final class TableWriter implements AutoCloseable {
   private long keyBytes;
   private long valueBytes;
 
-  /** Replaces any file at the path. With {@code direct}, it writes past the page cache. */
-  public TableWriter(Path path, TableShape shape, boolean direct) throws IOException {
+  /**
+   * Replaces any file at the path. Unless the block size is zero, it writes past the page cache.
+   */
+  public TableWriter(Path path, TableShape shape, long directBlockBytes) throws IOException {
     this.shape = shape;
-    this.output = new TableOutput(path, direct);
+    this.output = new TableOutput(path, directBlockBytes);
   }
 
   /** Adds a row whose key is the start of an array. */

@@ -38,7 +38,7 @@ final class UndoFiles implements AutoCloseable {
     try {
       TableWriter file = bands.get(band);
       if (file == null) {
-        file = new TableWriter(path(band), TableShape.of(Column.UNDO), database.usesDirectIo());
+        file = new TableWriter(path(band), TableShape.of(Column.UNDO), database.directBlockBytes());
         bands.put(band, file);
       }
       file.put(key, key.length, block);

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,7 +38,8 @@ class BadlyStoredTableTest {
   void theTableIsWrittenAgain() {
     var writes = new AtomicInteger();
 
-    DataFiles.writeChecked(() -> List.of(writeTable(writes.incrementAndGet() == 1)));
+    DataFiles.writeUntilSound(
+        () -> DataFiles.checkJustWritten(writeTable(writes.incrementAndGet() == 1)));
 
     assertThat(writes).hasValue(2);
     DataFiles.check(table(), OptionalInt.empty(), _ -> {});
@@ -47,7 +47,8 @@ class BadlyStoredTableTest {
 
   @Test
   void aDiskThatKeepsStoringItWronglyFailsWithoutCondemningTheState() {
-    assertThatThrownBy(() -> DataFiles.writeChecked(() -> List.of(writeTable(true))))
+    assertThatThrownBy(
+            () -> DataFiles.writeUntilSound(() -> DataFiles.checkJustWritten(writeTable(true))))
         .hasMessageContaining("did not store")
         .isInstanceOfSatisfying(
             EngineException.class, e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.FAILED))

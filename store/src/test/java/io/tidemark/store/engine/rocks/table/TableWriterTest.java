@@ -115,7 +115,7 @@ class TableWriterTest {
 
   @Test
   void aKeyThatDoesNotFollowTheLastIsRefused() throws IOException {
-    try (var table = new TableWriter(folder.resolve("t"), TableShape.of(Column.SMALL), false)) {
+    try (var table = new TableWriter(folder.resolve("t"), TableShape.of(Column.SMALL), 0)) {
       table.delete(new byte[] {1, (byte) 200}, 2);
 
       for (byte[] key : List.of(new byte[] {1, (byte) 200}, new byte[] {1}, new byte[] {1, 5, 9})) {
@@ -149,7 +149,7 @@ class TableWriterTest {
       throws IOException {
     Path file = folder.resolve("table.sst");
     try (var table =
-        new TableWriter(file, TableShape.of(column), direct && database.usesDirectIo())) {
+        new TableWriter(file, TableShape.of(column), direct ? database.directBlockBytes() : 0)) {
       for (var row : rows.entrySet()) {
         byte[] key = row.getKey().array();
         if (row.getValue().isEmpty()) {
