@@ -529,6 +529,7 @@ paths:
         description: A recent head with the line `tidemark/notary/NAME`, where NAME is the caller's.
         content:
           text/plain:
+            schema: {type: string}
             example: "tidemark/..."
       responses:
         "200":
