@@ -8,19 +8,16 @@ import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.Batches;
-import io.tidemark.store.data.Family;
+import io.tidemark.store.data.AppendedSlice;
 import io.tidemark.store.data.Horizon;
-import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.Versioned;
-import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.engine.AppendedRows;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.tree.RowSource;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Reads committed record rows from the engine, or from the log if they are retired or undrained.
@@ -64,7 +61,7 @@ public final class CommittedRows implements RowSource {
 
   private AppendedRows fromLog(long after, long through) {
     List<AppendedRows.Appended> rows = new ArrayList<>();
-    var reader = new BatchReader();
+    var finder = new AppendFinder();
     long reached = after;
     int bytes = (int) Math.min(MOST_BYTES, (through - after) * LOG_BYTES_PER_TRANSACTION);
     for (LogEntry entry : log.read(after, bytes)) {
@@ -72,13 +69,10 @@ public final class CommittedRows implements RowSource {
       if (reached == through || terms.termAt(entry.lastSeqno()) != entry.term()) {
         break;
       }
-      reader.open(Batches.of(entry));
-      while (reader.nextTransaction() && reader.seqno() <= through) {
-        while (reader.seqno() > reached && reader.nextWriteIn(Family.RECORD)) {
-          var value =
-              new Versioned(
-                  entry.term(), reader.seqno(), Objects.requireNonNull(reader.copyValue()));
-          rows.add(new AppendedRows.Appended(reader.copyKey(), value));
+      for (AppendedSlice row : finder.rowsOf(Batches.of(entry))) {
+        if (row.seqno() > reached && row.seqno() <= through) {
+          var value = new Versioned(entry.term(), row.seqno(), row.copyValue());
+          rows.add(new AppendedRows.Appended(row.storedKey(), value));
         }
       }
       reached = Math.min(through, entry.lastSeqno());
@@ -86,9 +80,6 @@ public final class CommittedRows implements RowSource {
     if (reached <= after) {
       throw notOnDisk();
     }
-    rows.sort(
-        Comparator.comparingLong(AppendedRows.Appended::seqno)
-            .thenComparingInt(row -> Stamp.number(row.key(), row.key().length)));
     return new AppendedRows(rows, reached);
   }
 

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ReceiptKeeper {
   /** How long to wait after a step that left nothing to do. */
-  public static final Duration PERIOD = Duration.ofMillis(100);
+  public static final Duration PERIOD = Duration.ofMillis(150);
 
   private static final Logger LOG = LoggerFactory.getLogger(ReceiptKeeper.class);
   private static final int LOG_READ_BYTES = 2 << 20;

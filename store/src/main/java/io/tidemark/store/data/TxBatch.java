@@ -2,18 +2,33 @@ package io.tidemark.store.data;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The write sets of {@code count} consecutive transactions of one term, as {@link
  * io.tidemark.store.data.batch.BatchWriter} sealed them. An empty payload stands for transactions
  * that wrote nothing.
+ *
+ * @param appended its record rows, once an {@link io.tidemark.store.data.batch.AppendFinder} has
+ *     found them
  */
 @SuppressWarnings("ArrayRecordComponent") // Shared with the log uncopied, and never compared.
-public record TxBatch(long term, long firstSeqno, int count, byte[] payload) {
+public record TxBatch(
+    long term,
+    long firstSeqno,
+    int count,
+    byte[] payload,
+    AtomicReference<@Nullable List<AppendedSlice>> appended) {
   private static final byte[] NO_WRITES = new byte[0];
 
   public TxBatch {
     Check.that(firstSeqno > 0 && count > 0, "a batch holds a transaction", firstSeqno, count);
+  }
+
+  public TxBatch(long term, long firstSeqno, int count, byte[] payload) {
+    this(term, firstSeqno, count, payload, new AtomicReference<>());
   }
 
   public static TxBatch empty(TxId id) {

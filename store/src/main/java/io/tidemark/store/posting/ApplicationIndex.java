@@ -5,18 +5,18 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.data.AppendedSlice;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
-import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.engine.AppendedRows;
 import io.tidemark.store.engine.View;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -85,10 +85,10 @@ final class ApplicationIndex implements AutoCloseable {
 
   /** Adds what is new in these batches, as far as they follow without a gap. */
   void add(List<TxBatch> batches) throws IOException {
-    var reader = new BatchReader();
+    var finder = new AppendFinder();
     for (TxBatch batch : batches) {
       if (batch.firstSeqno() <= examined + 1 && batch.lastSeqno() > examined) {
-        add(reader.openCold(batch), batch.term());
+        add(finder.rowsOf(batch), batch.term());
         examined = batch.lastSeqno();
         sealIfFull();
       }
@@ -96,24 +96,12 @@ final class ApplicationIndex implements AutoCloseable {
     runs.open.mark();
   }
 
-  private void add(BatchReader batch, long term) {
+  private void add(List<AppendedSlice> rows, long term) {
     OpenRun open = runs.open;
-    int space = -1;
-    Table table = null;
-    int prefixLength = 0;
-    while (batch.nextTransaction()) {
-      while (batch.seqno() > examined && batch.nextWriteIn(Family.RECORD)) {
-        byte[] stored = batch.keyArray();
-        if (batch.spaceIndex() != space) {
-          space = batch.spaceIndex();
-          table = tableOf(stored);
-          prefixLength = Space.prefixLength(stored, 0);
-        }
-        byte[] value = table == null ? null : batch.copyValue();
-        if (table != null && value != null) {
-          byte[] key = Arrays.copyOfRange(stored, prefixLength, batch.keyLength());
-          open.add(table, Bytes.wrap(key), Bytes.wrap(value), term);
-        }
+    for (AppendedSlice row : rows) {
+      Table table = row.seqno() > examined ? tableOf(row.storedKey()) : null;
+      if (table != null) {
+        open.add(table, Space.userKey(row.storedKey()), Bytes.wrap(row.copyValue()), term);
       }
     }
   }

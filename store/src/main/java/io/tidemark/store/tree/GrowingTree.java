@@ -4,25 +4,23 @@ import com.google.common.primitives.Longs;
 import io.tidemark.api.Check;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.receipt.MerkleHashes;
-import io.tidemark.store.data.Family;
-import io.tidemark.store.data.Stamp;
+import io.tidemark.store.data.AppendedSlice;
 import io.tidemark.store.data.TxBatch;
-import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.engine.AppendedRows;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
 /** One replica's tree, which one thread adds committed rows to. It never rolls back. */
 public final class GrowingTree {
-  private static final int HASH = MerkleHashes.BYTES;
   private static final int MOST_STRETCHES_IN_A_WRITE = 256;
 
   private final StoredTree.Beginning beginning;
   private final TreeLimits limits;
   private final LeafHasher hasher;
-  private final BatchReader reader = new BatchReader();
+  private final AppendFinder finder = new AppendFinder();
+  private final byte[] leaf = new byte[MerkleHashes.BYTES];
 
   /** The last one is open. */
   private final List<Tile> tiles = new ArrayList<>();
@@ -33,11 +31,6 @@ public final class GrowingTree {
   private long hashedSeqno;
   private long storedSize;
   private long bytesRead;
-
-  /** One transaction's leaves, and for each its row's number and its position here. */
-  private byte[] leaves = new byte[16 * HASH];
-
-  private long[] order = new long[16];
 
   /**
    * Goes on from the stretches that a version of the state has. No row retires before its stretch
@@ -84,27 +77,10 @@ public final class GrowingTree {
         batch.firstSeqno(),
         hashedSeqno);
     bytesRead += batch.payload().length;
-    reader.openCold(batch);
-    while (reader.nextTransaction()) {
-      int count = 0;
-      while (reader.seqno() > hashedSeqno && reader.nextWriteIn(Family.RECORD)) {
-        if (count == order.length) {
-          order = Arrays.copyOf(order, 2 * count);
-          leaves = Arrays.copyOf(leaves, 2 * count * HASH);
-        }
-        hasher.hash(reader, batch.term(), leaves, count * HASH);
-        order[count] =
-            (long) Stamp.number(reader.keyArray(), reader.keyLength()) << Integer.SIZE | count;
-        count++;
-      }
-      if (count > 1) {
-        Arrays.sort(order, 0, count); // A batch need not have a transaction's rows in their order.
-      }
-      for (int i = 0; i < count; i++) {
-        add(
-            leaves,
-            (int) order[i] * HASH,
-            Tile.place(reader.seqno(), (int) (order[i] >> Integer.SIZE)));
+    for (AppendedSlice row : finder.rowsOf(batch)) {
+      if (row.seqno() > hashedSeqno) {
+        hasher.hash(row, batch.term(), leaf);
+        add(leaf, Tile.place(row.seqno(), row.number()));
       }
     }
     hashedSeqno = Math.max(hashedSeqno, batch.lastSeqno());
@@ -114,7 +90,7 @@ public final class GrowingTree {
   public void add(AppendedRows part) {
     for (AppendedRows.Appended row : part.rows()) {
       bytesRead += row.key().length + row.stored().bytes().length();
-      add(hasher.hash(row).array(), 0, Tile.placeOf(row.key(), row.key().length));
+      add(hasher.hash(row).array(), Tile.placeOf(row.key()));
     }
     hashedSeqno = part.through();
   }
@@ -153,10 +129,10 @@ public final class GrowingTree {
         storedSize);
   }
 
-  private void add(byte[] hashes, int offset, long place) {
+  private void add(byte[] hash, long place) {
     if (place > placeBefore) {
       Tile open = tiles.getLast();
-      open.add(hashes, offset, place, bytesRead);
+      open.add(hash, place, bytesRead);
       if (open.to() == open.limit()) {
         open(open.limit(), open::node);
       }

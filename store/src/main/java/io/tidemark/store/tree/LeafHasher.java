@@ -3,8 +3,8 @@ package io.tidemark.store.tree;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.receipt.MerkleHashes;
 import io.tidemark.api.receipt.RowProof;
+import io.tidemark.store.data.AppendedSlice;
 import io.tidemark.store.data.Space;
-import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.engine.AppendedRows;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
@@ -42,44 +42,36 @@ final class LeafHasher {
     }
   }
 
-  /** Writes the leaf's hash of the row that the reader is at. */
-  void hash(BatchReader row, long term, byte[] target, int offset) {
-    begin(row.keyArray(), row.keyLength(), term, row.valueLength());
+  /** Writes the hash of the row's leaf. */
+  void hash(AppendedSlice row, long term, byte[] target) {
+    byte[] key = row.storedKey();
+    if (leaf.capacity() < FIXED_BYTES + key.length + row.valueLength()) {
+      leaf = ByteBuffer.allocate(2 * (FIXED_BYTES + key.length + row.valueLength()));
+    }
+    termAndPlace.putLong(0, term).putLong(Long.BYTES, Tile.placeOf(key));
+    // A stored key is a family's byte, the table's name, a zero and the user's key.
+    int prefix = Space.prefixLength(key, 0);
+    leaf.position(1 + SALT).put(key, 1, prefix - 1).putLong(term).putInt(key.length - prefix);
+    leaf.put(key, prefix, key.length - prefix);
     leaf.put(row.valueArray(), row.valueOffset(), row.valueLength());
-    finish(target, offset);
+    try {
+      aes.update(termAndPlace.array(), 0, SALT, leaf.array(), 1);
+      sha256.update(leaf.array(), 0, leaf.position());
+      sha256.digest(target, 0, HASH);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("a hash has no room", e);
+    }
   }
 
   Bytes hash(AppendedRows.Appended row) {
     byte[] hash = new byte[HASH];
-    begin(row.key(), row.key().length, row.stored().term(), row.stored().value().length);
-    leaf.put(row.stored().value());
-    finish(hash, 0);
+    byte[] value = row.stored().value();
+    hash(new AppendedSlice(row.key(), value, 0, value.length), row.stored().term(), hash);
     return Bytes.wrap(hash);
   }
 
   /** That of the row that was hashed last. */
   Bytes salt() {
     return Bytes.wrap(Arrays.copyOfRange(leaf.array(), 1, 1 + SALT));
-  }
-
-  /** A stored key is a family's byte, the table's name, a zero and the user's key. */
-  private void begin(byte[] storedKey, int length, long term, int valueLength) {
-    if (leaf.capacity() < FIXED_BYTES + length + valueLength) {
-      leaf = ByteBuffer.allocate(2 * (FIXED_BYTES + length + valueLength));
-    }
-    termAndPlace.putLong(0, term).putLong(Long.BYTES, Tile.placeOf(storedKey, length));
-    int prefix = Space.prefixLength(storedKey, 0);
-    leaf.position(1 + SALT).put(storedKey, 1, prefix - 1).putLong(term).putInt(length - prefix);
-    leaf.put(storedKey, prefix, length - prefix);
-  }
-
-  private void finish(byte[] target, int offset) {
-    try {
-      aes.update(termAndPlace.array(), 0, SALT, leaf.array(), 1);
-      sha256.update(leaf.array(), 0, leaf.position());
-      sha256.digest(target, offset, HASH);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("a hash has no room", e);
-    }
   }
 }

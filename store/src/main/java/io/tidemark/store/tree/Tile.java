@@ -56,8 +56,9 @@ final class Tile {
     return seqno << Character.SIZE | number;
   }
 
-  static long placeOf(byte[] storedKey, int length) {
-    return place(Stamp.seqno(storedKey, length), Stamp.number(storedKey, length));
+  static long placeOf(byte[] storedKey) {
+    return place(
+        Stamp.seqno(storedKey, storedKey.length), Stamp.number(storedKey, storedKey.length));
   }
 
   static long seqnoOf(long place) {
@@ -74,10 +75,10 @@ final class Tile {
     return from + places.length;
   }
 
-  void add(byte[] leaves, int offset, long place, long bytesSoFar) {
+  void add(byte[] hash, long place, long bytesSoFar) {
     long leaf = to();
     int at = offsetOf(0, leaf);
-    System.arraycopy(leaves, offset, nodes, at, HASH);
+    System.arraycopy(hash, 0, nodes, at, HASH);
     for (int level = 0; (leaf >> level) % 2 == 1; level++, at += HASH) {
       long lastOnTheLeft = leaf - (1L << level);
       if (lastOnTheLeft < from) {

@@ -44,7 +44,7 @@ public final class TreeReader implements TreeNodes {
 
   /** The proof of a row that the head's tree has. Refuses one that is not as it was hashed. */
   public RowProof prove(AppendedRows.Appended row, HeadNote head) {
-    long place = Tile.placeOf(row.key(), row.key().length);
+    long place = Tile.placeOf(row.key());
     long size = head.tree().size();
     long index;
     if (recent.remembers(place)) {
@@ -93,12 +93,12 @@ public final class TreeReader implements TreeNodes {
         first - 1,
         last,
         row -> {
-          long place = Tile.placeOf(row.key(), row.key().length);
+          long place = Tile.placeOf(row.key());
           if (place >= stretch.firstPlace() && place <= stretch.lastPlace()) {
             if (tile.to() == tile.limit()) {
               throw changed(first, last);
             }
-            tile.add(hasher.hash(row).array(), 0, place, 0);
+            tile.add(hasher.hash(row).array(), place, 0);
           }
         });
     if (!stretch.equals(
