@@ -179,6 +179,13 @@ public final class ReceiptKeeper {
     }
   }
 
+  /** How many Committed transactions follow the newest head that a majority has signed. */
+  public long unsignedTransactions() {
+    Head own = replica.replicaStatus().head();
+    long signed = agreedHead().map(agreed -> agreed.head().id().seqno()).orElse(0L);
+    return own == null ? 0 : Math.max(0, own.id().seqno() - signed);
+  }
+
   /** How many heads this node has refused to sign because its own record hashes otherwise. */
   public long disagreements() {
     return disagreements;

@@ -1,6 +1,7 @@
 package io.tidemark.server.node;
 
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.history.Epoch;
@@ -57,6 +58,10 @@ final class NodeSigning implements SigningHost {
     receiver = keeper::hear;
     FunctionCounter.builder("tidemark.tree.disagreements", keeper, ReceiptKeeper::disagreements)
         .description("Heads that this node did not sign, because its own record hashes otherwise")
+        .register(meters);
+    Gauge.builder(
+            "tidemark.tree.unsigned.transactions", keeper, ReceiptKeeper::unsignedTransactions)
+        .description("Committed transactions after the newest head that a majority has signed")
         .register(meters);
     var loop =
         new DutyLoop("tree", () -> keeper.step() ? 0 : ReceiptKeeper.PERIOD.toNanos(), onFailure);

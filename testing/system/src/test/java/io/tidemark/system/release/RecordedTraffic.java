@@ -2,6 +2,7 @@ package io.tidemark.system.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -10,6 +11,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.receipt.ReceiptPolicy;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TxHandle;
@@ -18,6 +20,7 @@ import io.tidemark.client.Write;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
+import io.tidemark.ledger.Payment;
 import io.tidemark.ledger.Tables;
 import io.tidemark.ledger.Transfer;
 import java.time.Duration;
@@ -123,6 +126,22 @@ final class RecordedTraffic implements AutoCloseable {
                     Collectors.toMap(
                         row -> Keys.accountOf(row.key()), row -> row.value().asLong())))
         .isEqualTo(balances);
+  }
+
+  /** The first payment is the previous release's, and the last is this one's. */
+  void assertOldAndNewPaymentsHaveReceipts(TidemarkClient node) {
+    var payments =
+        Maps.filterValues(
+            committed, each -> each.request().transfer() != null && !each.outcome().declined());
+    ReceiptPolicy policy = node.receipts().policy();
+    for (TxId id : List.of(payments.firstKey(), payments.lastKey())) {
+      assertThat(node.receipts().get(id).verify(policy).rows())
+          .singleElement()
+          .returns(id.equals(payments.firstKey()), row -> row.restatedAt() != null)
+          .returns(
+              payments.get(id).request().transfer().amount(),
+              row -> Payment.decode(row.key(), row.value()).amount());
+    }
   }
 
   /** Asks for every status again, and sends every request again, which must not run twice. */

@@ -193,6 +193,7 @@ class RollingUpgradeIT {
       try (var admin = cluster.connect(adminKeys, List.of(node));
           var bank = cluster.connect(bankKeys, List.of(node))) {
         traffic.assertEveryAnswerIsRepeated(bank);
+        traffic.assertOldAndNewPaymentsHaveReceipts(bank);
         traffic.assertRowsFollowFromTheAnswers(admin);
         assertThat(everyRow(admin, version)).as(node).isEqualTo(rows);
       }

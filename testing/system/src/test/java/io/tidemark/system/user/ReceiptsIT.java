@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
@@ -18,22 +19,31 @@ import io.tidemark.client.Outcome;
 import io.tidemark.client.Receipts;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.Write;
+import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
+import io.tidemark.ledger.Funding;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.NettingShare;
+import io.tidemark.ledger.Open;
 import io.tidemark.ledger.Tables;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.system.operate.Shell;
 import io.tidemark.system.release.Programs;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ReceiptRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -202,6 +212,68 @@ class ReceiptsIT {
     assertThat(shell.ok("tidemark receipt verify --policy second lost"))
         .contains("notaries regulator");
     assertRefused("tidemark receipt verify --policy third lost", "other side of a restore");
+  }
+
+  @Test
+  void aRowThatOnlyTheArchiveStillHasIsProvedOverGrpcAfterARestart() throws IOException {
+    Duration retention = Duration.ofSeconds(6);
+    var budget =
+        ClusterOptions.BUDGET.withRetentions(retention, retention, retention).withLogDisk(16 << 20);
+    var options =
+        LocalCluster.options().folder(folder.resolve("c")).voters(1).budget(budget).small();
+    try (var cluster = options.archive(folder.resolve("archive").toUri(), null).start();
+        var admin = connect(cluster, ADMIN)) {
+      var node = cluster.file().nodes().getFirst();
+      ReceiptPolicy policy = admin.receipts().policy();
+      Path firstSegment = oldestSegment(node.data());
+      var accounts = List.of(new Open.NewAccount("north/a", "EUR", 2500, null));
+      TxId funded = admin.write(undated(Write.call(Ledger.OPEN, new Open(accounts)))).id();
+      byte[] noise = new byte[256 << 10];
+      var random = new Random(1);
+      Await.until(
+          "the row to leave both the state and the log",
+          Duration.ofMinutes(3),
+          () -> {
+            random.nextBytes(noise);
+            admin.write(undated(Write.put("noise", Bytes.utf8("k"), Bytes.copyOf(noise))));
+            try (var now = admin.pin()) {
+              TxId retired =
+                  now.scanUnarchived(Tables.FUNDINGS.name(), KeyRange.ALL).archivedThrough();
+              return retired.compareTo(funded) >= 0 && !Files.exists(firstSegment);
+            }
+          });
+      cluster.process(node.name()).stop();
+      cluster.start(List.of(node.name()));
+      assertThat(admin.receipts().follow(policy))
+          .as("its key has outlasted the restart")
+          .isEqualTo(policy);
+
+      var reply =
+          cluster
+              .nodes()
+              .stub(node.name(), Duration.ofMinutes(1))
+              .getReceipt(ReceiptRequest.newBuilder().setTxid(Wire.version(funded)).build());
+      var receipt =
+          new Receipt(funded, reply.getProofsList().stream().map(RowProof::parse).toList());
+      assertThat(receipt.verify(policy).rows())
+          .map(row -> Funding.decode(row.key(), row.value()).amount())
+          .containsExactly(2500L);
+    }
+  }
+
+  /** A busy machine may take longer than a short retention to send a request with a dated ID. */
+  private static Write undated(Write write) {
+    return write.withRequestId(UUID.randomUUID().toString()).withFirstAttempt(Instant.EPOCH);
+  }
+
+  private static Path oldestSegment(String data) throws IOException {
+    try (Stream<Path> files = Files.list(Path.of(data, "log"))) {
+      return files
+          .filter(file -> file.toString().endsWith(".seg"))
+          .sorted()
+          .findFirst()
+          .orElseThrow();
+    }
   }
 
   private LocalCluster start() throws IOException {
