@@ -11,6 +11,7 @@ independent testers are given.
 | --- | --- |
 | [Status and visibility](status-and-visibility.md) | Only a leader under its lease says Pending, and only a node with a lease shows uncommitted writes |
 | [Signed heads](signed-heads.md) | Clients carry proof of what is Committed, signed after the commit, and only a node's signature can stop the cluster |
+| [Receipts](receipts.md) | Every replica hashes the record into one tree, a majority signs its head, and old proofs are made again from the rows |
 | [Signed backups](signed-backups.md) | A node signs a backup's hash with its head, and a cluster's ID shows that it signs and under which authority |
 | [Keyrings](keyrings.md) | Keys are files that only grow, and no backup depends on a key that nobody was told to keep |
 | [The audit trail](audit-trail.md) | Every request of an administrator that is no read is recorded, first on the node's disk |

@@ -26,6 +26,8 @@ The rejected options were reasoned about and not built, unless a figure is given
 | Which heads are verified? | Only those that the log lacks | All. A head that the log contains is true whoever signed it |
 | Which HTTPS replies have a signed head? | Those to a client that asks, or shows an older one | All, at 1,500 bytes each |
 
+Since [receipts](receipts.md), a node keeps its key across restarts, and the voters' keys are also committed. A floor still goes by the endorsement alone.
+
 ## What it costs
 
 Six rounds of 1,000 heads on one thread, in processor time, on a shared and busy machine. The first two rounds warmed up and are left out.

@@ -48,6 +48,10 @@ public final class ReceiptCommand {
 
     @Override
     protected Exit run() throws IOException {
+      if (policyFile == null && under.isEmpty()) {
+        out().println(client().receipts().get(id).json());
+        return Exit.OK;
+      }
       ReceiptPolicy policy =
           policyFile == null ? client().receipts().policy() : ReceiptFiles.policy(policyFile);
       out().println(client().receipts().get(id, policy, Bytes.utf8(under)).json());

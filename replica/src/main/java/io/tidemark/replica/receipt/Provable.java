@@ -1,5 +1,6 @@
 package io.tidemark.replica.receipt;
 
+import io.tidemark.api.TxId;
 import io.tidemark.store.tree.TreeView;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +15,13 @@ import org.jspecify.annotations.Nullable;
 record Provable(
     @Nullable TreeView tree, @Nullable StoredSigners signers, List<Countersigning.Agreed> agreed) {
   static final Provable NOTHING = new Provable(null, null, List.of());
+
+  /** Whether any head has all rows of this transaction. It costs far less than finding the head. */
+  boolean reaches(TxId id) {
+    return tree != null
+        && !agreed.isEmpty()
+        && tree.seqnoWithin(agreed.getLast().head().tree().size()) >= id.seqno();
+  }
 
   /** The newest head that suits, of those that verify under the present policy. */
   Optional<ReceiptIssuer.Basis> newest(Predicate<Countersigning.Agreed> suits) {

@@ -91,8 +91,11 @@ public final class ReceiptIssuer {
     if (needed > named) {
       throw TidemarkException.badRequest("%d is no quorum of %d notaries".formatted(needed, named));
     }
-    return keeper
-        .provable()
+    Provable provable = keeper.provable();
+    if (!provable.reaches(id)) {
+      return Optional.empty();
+    }
+    return provable
         .newest(agreed -> agreed.head().notaryLines(notaries).size() >= needed)
         .filter(basis -> basis.tree.seqnoWithin(basis.head.tree().size()) >= id.seqno());
   }

@@ -44,17 +44,20 @@ public final class SigningKeyFile {
   public static NoteSigner ofNode(Path dataFolder) {
     Path file = dataFolder.resolve("signing.key");
     try {
-      if (Files.exists(file)) {
-        return read(file);
-      }
-    } catch (IOException e) {
-      LOG.warn("This node takes a new key for receipts: {}", e.getMessage());
-    }
-    try {
-      return create(file);
+      return Files.notExists(file) ? create(file) : readOrReplace(file);
     } catch (IOException e) {
       LOG.warn("This node's key for receipts lasts only until it stops: {}", e.toString());
       return NoteSigner.fresh();
+    }
+  }
+
+  private static NoteSigner readOrReplace(Path file) throws IOException {
+    var _ = Files.readAllBytes(file); // A read error may pass, so it must not cost the key.
+    try {
+      return read(file);
+    } catch (IOException e) {
+      LOG.warn("This node takes a new key for receipts: {}", e.getMessage());
+      return create(file);
     }
   }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.server.front.operation;
 
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogEntry;
@@ -37,6 +40,10 @@ final class ReceiptCalls {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(8);
   private static final Duration POLL = Duration.ofMillis(50);
 
+  /** Each one that waits for a head costs a timer at every {@link #POLL}. */
+  private static final int MOST_OPEN_PER_IDENTITY = 1024;
+
+  private final Multiset<Principal> open = ConcurrentHashMultiset.create();
   private final Sources sources;
   private final ReceiptIssuer issuer;
   private final TxStatuses statuses;
@@ -48,6 +55,16 @@ final class ReceiptCalls {
   }
 
   CompletableFuture<ReceiptReply> receipt(ReplyChannel origin, ReceiptRequest request) {
+    Principal caller = origin.caller().principal();
+    if (open.count(caller) >= MOST_OPEN_PER_IDENTITY) {
+      throw Tasks.overloaded("receipts");
+    }
+    CompletableFuture<ReceiptReply> reply = issue(origin, request);
+    open.add(caller);
+    return reply.whenComplete((_, _) -> open.remove(caller));
+  }
+
+  private CompletableFuture<ReceiptReply> issue(ReplyChannel origin, ReceiptRequest request) {
     Caller caller = origin.caller();
     TxId id = Wire.txId(request.getTxid());
     var question = TxRequest.newBuilder().setTxid(request.getTxid()).setWaitUntilFinal(true);

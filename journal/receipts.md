@@ -1,0 +1,48 @@
+# Receipts
+
+**Decided:** every replica hashes the committed record into one RFC 9162 tree. The voters countersign the leader's head, and the state keeps about two hashes for every 8,192 rows. A proof makes the rest again from the rows.
+**Still holds:** yes.
+
+## The problem
+
+A bank could prove nothing. Its evidence of a payment was a reply over TLS, which it could not show to anybody else. A payment was changed from 2,500 to 7,500 in a backup, with no key, and the restore and the full audit passed.
+CCF has receipts, but its commits wait for a signature, and one node signs. We wanted a majority's signature, no added wait, and under 1 µs for each transaction on each replica.
+
+## Choices
+
+The rejected options were reasoned about and not built, unless a figure is given.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| What is a leaf? | A row of a record table, with a salt | A transaction. Its writes hold both banks' balances, and do not outlive the log |
+| Where does the salt come from? | The row's term and place, encrypted with one replicated secret | The leaf's index, which is used again after a restore, so each break would need a new secret. A hash of the earlier rows, which needs no secret, but can be guessed in a young cluster |
+| Who names the head to sign? | The leader, outside the log | Each node for its own clients. That needs no leader, but two notaries would never sign the same head |
+| Where are old hashes kept? | In the state, a few for each stretch of rows | Files on each node, which checkpoints, backups, restores and repairs would each have had to learn about. Every leaf would take 133 GB a day at 40,000 transactions a second, and one hash for 256 leaves 650 MB. A stretch's row has about 120 bytes, which comes to 60 MB a day |
+| When does the tree begin? | At the first request, 65,536 transactions or the first seal, but from the first transaction on | At the founding. Every small cluster would then commit writes that nobody asked for, and a restored state would at once differ from its backup |
+| How are rows of 0.2.0 proved? | On request, by committing a copy and proving that | A second tree over all older history. Every voter would read years of the archive, and it fails where the retention has deleted any. The price is that such a row is protected only from the day on which somebody asks for it |
+| How does a bank learn new keys? | Each head names its signers by a hash, and the state keeps one head that the old majority signed | A record row for each change, which needs an inclusion proof as well. Pinning the authority, whose key could then sign as a majority |
+| How many keys has a node? | One, for C2SP's log signature and its cosignature, whose messages begin differently | Two, as C2SP's roles suggest. They would lie in the same file |
+| Whose signatures does a receipt carry? | Those of all voters that answer within 250 ms of the majority | The first majority's. One replaced machine would then void half of all new receipts under a pinned policy |
+
+The leader stores only hashes that a majority has signed. Otherwise one flipped bit in its memory would enter the tree for good, as every node starts from the stored hashes.
+A period retires only once its hashes are stored. So if no majority agrees, disks fill, and the alternative was a tree that can never be continued.
+
+## What it costs
+
+COSTS
+
+## What went wrong
+
+- **The tree could stop for good.** A node holds a bounded number of leaves that are not stored yet. The leader, a little past that bound, asked for a size that no follower would reach, so nothing was signed, and so nothing stored. Two of the simulator's first 150 seeds found it. The leader now asks for half the bound at most.
+- **Followers could not begin the tree.** I had assumed that any node can submit the server's own code as a transaction, and only the leader can. The simulator missed it, since it asked every node for receipts, the leader too. It now asks one node alone.
+- **A restore stated no cut.** A restored history's epoch has the term 0, which I had taken to mean that there was no break. The simulator checked only the cuts that were stated.
+
+The planted bug `sign-when-applied` feeds the tree from applied entries, and `tree-repeats-stored-rows` resumes it wrongly inside a transaction. The simulator catches each within three seeds.
+
+## What is left
+
+- Banks do not sign requests, so a receipt does not prove who ordered a payment. Declines and balances have none.
+- The heads are signed with Ed25519 alone, and with nothing that a quantum computer could not forge.
+- `sys.tree` never shrinks. It grows by about 22 GB a year at 40,000 transactions a second.
+- A notary that was away for longer than the archive's retention cannot be given its consistency proof, and must begin again.
+- A request for an old receipt reads its whole stretch, and nothing is cached between requests.
