@@ -24,7 +24,7 @@ The client now believes the outcome of a write only if another node has spoken t
 | --- | --- |
 | Wait for a second greeting without a limit | Built. `aClientWritesThoughOnlyOneNodeEverGreetsIt` fails, as the client cannot tell the two cases apart |
 | Certificates that last minutes | They need an authority that is always on line, and its key is on no node |
-| Send every session each head | Verifying one takes six to twelve signatures on the client's loop, in a healthy cluster too |
+| Send every session each head | Verifying one takes six signatures on the client's loop, in a healthy cluster too |
 | A challenge that the node has its peers sign | It needs no clock, but adds a round trip between nodes, and a second kind of signed statement |
 | Hold writes until the evidence is there | The first write after a pause would wait for a round trip |
 | **Send the write, and check at its answer** | Chosen. The pings and the request for a head go just ahead of the write, and a head is verified only if no other node has answered |

@@ -55,6 +55,7 @@ record AgreedHeads(List<? extends Certificate> authorities) {
               name ->
                   signedAt(head, name.substring(HeadNote.ENDORSEMENT_PREFIX.length()), revoked)
                       .stream())
+          .limit(2) // A node lists the latest signatures first.
           .sorted(Comparator.reverseOrder())
           .skip(1)
           .findFirst();

@@ -85,13 +85,13 @@ final class Standings {
     }
     standing.lookAtNanos = alarm.now() + LOOK_GAP_NANOS;
     hearOthers(standing);
-    if (nanosLeft(standing) < HEAD_NANOS) {
+    if (expectsOthers && nanosLeft(standing) < HEAD_NANOS) {
       checkHead(link, standing);
     }
     if (nanosLeft(standing) < PING_NANOS) {
       others(standing).filter(Link::isUsable).forEach(Link::ping);
     }
-    if (nanosLeft(standing) < HEAD_NANOS) {
+    if (expectsOthers && nanosLeft(standing) < HEAD_NANOS) {
       link.askForAgreedHead();
     }
   }

@@ -35,7 +35,8 @@ public final class ClientBench {
     X509Bundle identity = ClientFixture.selfSigned();
     ClientBuilder builder = ClientFixture.builder(identity).transport(new Transport(threads));
     for (int i = 0; i < REGIONS.size(); i++) {
-      new CommittingStub("n" + i, REGIONS.get(i), identity).addTo(builder);
+      new CommittingStub("n" + i, REGIONS.get(i), ClientFixture.nodeCertificate(identity))
+          .addTo(builder);
     }
     for (int i = 0; i < count; i++) {
       clients.add(builder.region(REGIONS.get(i % REGIONS.size())).build());

@@ -34,9 +34,9 @@ abstract class ClientFixture {
 
   @BeforeEach
   void start() throws Exception {
-    n1 = new FakeNode("n1", "east", identity);
-    n2 = new FakeNode("n2", "east", identity);
-    n3 = new FakeNode("n3", "west", identity);
+    n1 = new FakeNode("n1", "east", nodeCertificate(identity));
+    n2 = new FakeNode("n2", "east", nodeCertificate(identity));
+    n3 = new FakeNode("n3", "west", nodeCertificate(identity));
   }
 
   @AfterEach
@@ -53,6 +53,14 @@ abstract class ClientFixture {
         .addSanIpAddress("127.0.0.1")
         .setIsCertificateAuthority(true)
         .buildSelfSigned();
+  }
+
+  /** Each node needs its own. The client takes nodes that share a certificate for one machine. */
+  static X509Bundle nodeCertificate(X509Bundle authority) throws Exception {
+    return new CertificateBuilder()
+        .subject("CN=node")
+        .addSanIpAddress("127.0.0.1")
+        .buildIssuedBy(authority);
   }
 
   static ClientBuilder builder(X509Bundle trusted) {

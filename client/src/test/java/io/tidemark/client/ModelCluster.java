@@ -160,6 +160,7 @@ final class ModelCluster implements Environment {
     long trickleMillis;
 
     boolean balanced;
+    boolean showsHeads = true;
     boolean refusesQuestions;
     int pings;
     long incarnation;
@@ -301,7 +302,7 @@ final class ModelCluster implements Environment {
       ServerMessage.Builder pong = ServerMessage.newBuilder().setPong(ping.getPing());
       boolean isRevoked =
           members.values().stream().anyMatch(other -> other.revoked.contains(node.name));
-      return ping.getWantsAgreedHead() && !isRevoked
+      return ping.getWantsAgreedHead() && node.showsHeads && !isRevoked
           ? pong.setAgreedHead(Wire.bytes(Bytes.ofLong(nowNanos)))
           : pong;
     }

@@ -733,6 +733,18 @@ class SchedulingTest {
   }
 
   @Test
+  void aClientWithOneAddressNeedsNeitherAHeadNorASecondNode() {
+    leader.showsHeads = false;
+    Stream.of(far, near.getFirst(), near.getLast()).forEach(Node::kill);
+    client = TidemarkClient.builder().environment(cluster).seed(leader.url).build();
+    cluster.run(120_000);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(100);
+    assertThat(outcome).isCompleted();
+  }
+
+  @Test
   void aClientWritesThoughOnlyOneNodeEverGreetsIt() {
     Stream.of(far, near.getFirst(), near.getLast()).forEach(Node::freeze);
     client = cluster.client().build();
