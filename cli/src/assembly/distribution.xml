@@ -29,8 +29,8 @@
         <include>examples/gateway/gateway.py</include>
         <include>examples/gateway/verify_receipt.py</include>
         <include>wire/src/main/proto/**</include>
-        <include>examples/tickets/pom.xml</include>
-        <include>examples/tickets/src/**</include>
+        <include>examples/*/pom.xml</include>
+        <include>examples/*/src/**</include>
         <include>CHANGELOG.md</include>
         <include>README.md</include>
       </includes>
