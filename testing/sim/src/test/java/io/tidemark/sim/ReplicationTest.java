@@ -384,7 +384,14 @@ class ReplicationTest {
 
   /** How long a follower takes over three seconds' ration of entries, while commits go on. */
   private static Duration catchUp(String name) {
-    var s = new Scenario(3);
+    // The backlog stays in the leader's memory, as its simulated disk is slower than the ration.
+    var s =
+        new Scenario(Profile.reference(3).withLog(new LogOptions(1 << 20, 1 << 26, 1 << 30)), 1);
+    var moved = s.leader().running().service().transferLeadership("east-1");
+    // A slow sync would pause the commits, which lifts the ration.
+    s.cluster.machines().forEach(Machine::fitQuickDisk);
+    s.await("east leads", moved::isDone);
+    assertThat(s.leader()).isEqualTo(s.machine("east-1"));
     Machine behind = s.machine(name);
     Node leader = s.leader().running();
     long perSecond = 3L * s.cluster.profile().inFlightBytes();
@@ -405,12 +412,12 @@ class ReplicationTest {
       trickle.run();
     }
 
-    int steps = 0;
-    for (; behind.running().replicaStatus().applied().seqno() < backlog; steps++) {
+    long startNanos = s.world.now();
+    for (int steps = 0; behind.running().replicaStatus().applied().seqno() < backlog; steps++) {
       trickle.run();
       assertThat(steps).isLessThan(1000);
     }
-    return ofMillis(20L * steps);
+    return Duration.ofNanos(s.world.now() - startNanos);
   }
 
   @Test
