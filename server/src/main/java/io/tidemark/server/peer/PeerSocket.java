@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.RejectedExecutionException;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
 import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -206,7 +207,7 @@ final class PeerSocket implements EpollIoHandle {
       }
       listener.onBytes(ByteBuffer.wrap(decrypted));
       decrypt(ByteBuffer.wrap(received), buffers.plain);
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException | Error e) {
       close(e);
     }
   }
@@ -223,18 +224,18 @@ final class PeerSocket implements EpollIoHandle {
         mayHaveMore = bytes == encrypted.remaining();
         decrypt(encrypted.rewind().limit(unread.length + bytes), buffers.plain);
       }
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException | Error e) {
       close(e);
     }
   }
 
   private void decrypt(ByteBuffer encrypted, ByteBuffer plain) throws IOException {
     while (encrypted.hasRemaining() && open) {
-      Status status = engine.unwrap(encrypted, plain.clear()).getStatus();
-      if (status == Status.BUFFER_UNDERFLOW) {
+      SSLEngineResult result = engine.unwrap(encrypted, plain.clear());
+      if (result.getStatus() == Status.BUFFER_UNDERFLOW) {
         break;
       }
-      requireOk(status);
+      requireProgress(result);
       listener.onBytes(plain.flip());
     }
     unread = remainderOf(encrypted);
@@ -253,7 +254,7 @@ final class PeerSocket implements EpollIoHandle {
         hasRoom = unsent.length == 0;
       }
       watch();
-    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+    } catch (IOException | RuntimeException | Error e) {
       close(e);
     }
   }
@@ -270,7 +271,7 @@ final class PeerSocket implements EpollIoHandle {
       }
     }
     for (plain.flip(); plain.hasRemaining(); ) {
-      requireOk(engine.wrap(plain, encrypted).getStatus());
+      requireProgress(engine.wrap(plain, encrypted));
     }
   }
 
@@ -310,9 +311,11 @@ final class PeerSocket implements EpollIoHandle {
     listener.onClosed(cause);
   }
 
-  private static void requireOk(Status status) throws SSLException {
-    if (status != Status.OK) {
-      throw new SSLException("TLS reports " + status);
+  /** An engine that has closed, or wants another handshake, is replaced with its connection. */
+  private static void requireProgress(SSLEngineResult result) throws SSLException {
+    if (result.getStatus() != Status.OK || result.bytesConsumed() + result.bytesProduced() == 0) {
+      throw new SSLException(
+          "TLS cannot go on: " + result.getStatus() + ", " + result.getHandshakeStatus());
     }
   }
 

@@ -6,6 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.BytesValue;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Proofs;
 import io.tidemark.consensus.message.Route;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -176,6 +179,30 @@ class PeersTest {
     fromB.send("a", Peer.Id.newBuilder().setSeqno(2).build());
     assertThat(heard.poll(30, SECONDS)).isEqualTo("b2");
     assertThat(b.connections("a", Lane.FORWARD)).noneMatch(Connection::isDialled);
+  }
+
+  @Test
+  void proposalsOfAnySizeFromManyThreadsAllArriveWhole() throws Exception {
+    BlockingQueue<BytesValue> heard = new LinkedBlockingQueue<>();
+    var _ =
+        network.start("b").open(Topic.PROPOSAL, BytesValue.parser(), (_, body) -> heard.add(body));
+    Peers a = network.start("a");
+    var proposals = a.open(Topic.PROPOSAL, BytesValue.parser(), (_, _) -> {});
+    awaitLink(a, "b", Lane.FORWARD);
+    List<BytesValue> sent = new ArrayList<>();
+
+    try (var threads = Executors.newFixedThreadPool(8)) {
+      for (int i = 1; i <= 200; i++) {
+        byte[] body = new byte[2 * i * i];
+        new Random(i).nextBytes(body);
+        BytesValue proposal = BytesValue.of(ByteString.copyFrom(body));
+        sent.add(proposal);
+        threads.execute(() -> proposals.send("b", proposal));
+      }
+    }
+
+    await("all have arrived", () -> heard.size() == sent.size());
+    assertThat(heard).containsExactlyInAnyOrderElementsOf(sent);
   }
 
   @Test
