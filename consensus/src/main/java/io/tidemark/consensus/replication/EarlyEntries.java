@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Entries from one leader that cannot be appended yet, because others were overtaken or lost. */
 public final class EarlyEntries {
-  private static final int MAX_GAPS = 32;
+  static final int MAX_GAPS = 32;
 
   private final long maxBytes;
   private final TreeMap<Long, LogEntry> byFirstSeqno = new TreeMap<>();

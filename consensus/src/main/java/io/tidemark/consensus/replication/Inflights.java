@@ -131,8 +131,22 @@ final class Inflights {
     return arrivedBytes;
   }
 
+  /**
+   * How much earlier than its latest round the first message beyond all that it holds was sent. A
+   * gap does not count: one slow hub leaves gaps at every follower, while the leader's link is
+   * fine.
+   */
   long overtakenByNanos() {
-    return underWay.isEmpty() ? 0 : Math.max(0, round - underWay.getFirst().firstSentAt);
+    if (gaps.size() > EarlyEntries.MAX_GAPS) {
+      return 0; // It holds more than it can list.
+    }
+    long held = gaps.isEmpty() ? received : gaps.getLast().after();
+    for (Flight flight : underWay) {
+      if (flight.through > held) {
+        return Math.max(0, round - flight.firstSentAt);
+      }
+    }
+    return 0;
   }
 
   boolean hasRoom() {
