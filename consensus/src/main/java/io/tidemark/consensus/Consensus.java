@@ -256,6 +256,14 @@ public final class Consensus {
   }
 
   /**
+   * Says whether the host's proposals queue on their way to the leader, whose link may be the
+   * cause. Unlike all else here, any thread may call this.
+   */
+  public void setProposalsQueue(boolean queue) {
+    health.setProposalsQueue(queue);
+  }
+
+  /**
    * Appends a change of the members, which counts as an input. It is done when {@link
    * #settledMembership()} shows it, and may instead be undone with the rest of this term's entries.
    *

@@ -22,6 +22,7 @@ public final class Health {
   private long storeLag;
   private boolean stopping;
   private boolean engineBehind;
+  private volatile boolean proposalsQueue;
   private double slowShare;
   private String slowPart = "";
 
@@ -58,6 +59,16 @@ public final class Health {
 
   public void setEngineBehind(boolean behind) {
     engineBehind = behind;
+  }
+
+  /** Any thread may call this. */
+  public void setProposalsQueue(boolean queue) {
+    proposalsQueue = queue;
+  }
+
+  /** Whether the host's proposals queue on their way to the leader. */
+  public boolean proposalsQueue() {
+    return proposalsQueue;
   }
 
   /** What has slowed this member for most of the last seconds, such as "disk", or else null. */

@@ -3,6 +3,7 @@ package io.tidemark.consensus.election;
 import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.replication.Followers;
 import io.tidemark.consensus.replication.Progress;
+import java.util.List;
 
 /**
  * Notices within a fraction of a second that a leader's own link has lost most of its bandwidth.
@@ -10,9 +11,10 @@ import io.tidemark.consensus.replication.Progress;
  * <p>Haste matters, because a hand-over must first get every entry through that link. On a tenth of
  * the bandwidth, each second of doubt costs up to ten.
  *
- * <p>There are two signs, and neither is enough alone. Heartbeats overtake entries on the way to
- * every follower, even a neighbour, so the queue is at the leader. And the neighbours receive under
- * half as much as they did, so its cause is no new load, which would only follow the lead.
+ * <p>There are two signs, and neither is enough alone. The first shows that a queue stands at the
+ * leader: heartbeats overtake entries on the way to every follower, or the proposals of even its
+ * neighbours queue. The second shows that the cause is no new load, which would only follow the
+ * lead: the neighbours receive under half as much as they did.
  */
 final class LinkCollapse {
   private final Timing timing;
@@ -41,25 +43,30 @@ final class LinkCollapse {
       return;
     }
     long arrived = 0;
-    long shortestQueue = Long.MAX_VALUE;
-    boolean hearsNeighbour = false;
     for (Progress follower : followers.all()) {
-      boolean isNeighbour = follower.contact().neighbour();
-      arrived += isNeighbour ? follower.arrivedBytes() : 0;
-      if (follower.heardWithin(timing.lease(), now)) {
-        hearsNeighbour |= isNeighbour;
-        shortestQueue = Math.min(shortestQueue, follower.overtakenByNanos());
-      }
+      arrived += follower.contact().neighbour() ? follower.arrivedBytes() : 0;
     }
     double rate = (double) Math.max(0, arrived - arrivedBytes) / elapsed;
     recentRate += Math.min(1, (double) elapsed / timing.slow()) * (rate - recentRate);
     long memory = recentRate > usualRate ? timing.patience() : timing.backlog();
     usualRate += Math.min(1, (double) elapsed / memory) * (recentRate - usualRate);
-    suspected = hearsNeighbour && shortestQueue > timing.lease() / 4 && 2 * recentRate < usualRate;
+    suspected = 2 * recentRate < usualRate && queuesAtTheLeader(now);
     long change = suspected ? Math.min(elapsed, timing.heartbeat()) : -elapsed / 4;
     suspectedNanos = Math.clamp(suspectedNanos + change, 0, timing.lease());
     arrivedBytes = arrived;
     updatedAt = now;
+  }
+
+  private boolean queuesAtTheLeader(long now) {
+    List<Progress> heard =
+        followers.all().stream().filter(each -> each.heardWithin(timing.lease(), now)).toList();
+    List<Progress> neighbours = heard.stream().filter(each -> each.contact().neighbour()).toList();
+    boolean outward = heard.stream().allMatch(each -> each.overtakenByNanos() > timing.lease() / 4);
+    // A far follower may have no clients, and one neighbour alone may have a narrow link itself.
+    boolean inward =
+        neighbours.stream().allMatch(Progress::proposalsQueue)
+            && heard.stream().filter(Progress::proposalsQueue).count() > 1;
+    return !neighbours.isEmpty() && (outward || inward);
   }
 
   /** Whether writes should pause, which costs little even if the link is only stalled. */

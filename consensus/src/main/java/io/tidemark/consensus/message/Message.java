@@ -132,6 +132,7 @@ public sealed interface Message {
    * @param stalled whether its disk has stopped taking writes
    * @param stopping whether it is about to stop, and so must not be handed the lead
    * @param slow whether its disk, processor or storage engine has often been slow of late
+   * @param proposalsQueue whether its proposals queue on their way to the leader
    * @param archived what it knows of the archive, while a member may still run release 0.2.0
    * @param gaps what it lacks, oldest first, if it holds back entries that came early
    */
@@ -148,6 +149,7 @@ public sealed interface Message {
       boolean stalled,
       boolean stopping,
       boolean slow,
+      boolean proposalsQueue,
       @Nullable Archived archived,
       List<Gap> gaps)
       implements Control {}

@@ -256,6 +256,11 @@ public final class Progress {
     return inflights.overtakenByNanos();
   }
 
+  /** Whether it says that its proposals queue on their way to this leader. */
+  public boolean proposalsQueue() {
+    return latest != null && latest.proposalsQueue();
+  }
+
   /** The size of all entries that have reached it from this leader. */
   public long arrivedBytes() {
     return inflights.arrivedBytes();

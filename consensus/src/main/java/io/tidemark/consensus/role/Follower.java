@@ -270,7 +270,7 @@ public final class Follower implements RaftRole {
             health.applied(),
             health.stalled(),
             health.stopping(),
-            health.isOftenSlow(),
+            health.isOftenSlow(), health.proposalsQueue(),
             log.keepsHeads() ? null : archived(),
             gaps));
   }

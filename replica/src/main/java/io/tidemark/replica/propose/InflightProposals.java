@@ -171,6 +171,16 @@ final class InflightProposals {
     return unreceivedBytes < pipeBytes ? null : Gate.LINK;
   }
 
+  /** Whether the leader has gone on speaking for long after a proposal should have reached it. */
+  boolean isQueuedOnTheLink() {
+    for (Offer offer : sent.values()) {
+      if (offer.unreceived != null && offer.term == contact.term()) {
+        return contact.heardNanos() - offer.sentNanos > leastRoundTrip.nanos() + LEAST_MARGIN_NANOS;
+      }
+    }
+    return false;
+  }
+
   /** How many writes the leader is known to have, and has not answered. */
   int heldByLeader() {
     int held = 0;

@@ -430,6 +430,7 @@ public final class Proposer implements WriteFlow {
     commitWaits = writeQueue.commitWaits();
     leastCommitNanos = writeQueue.leastCommitNanos();
     inflight.askAgainIfDue();
+    replica.consensus().setProposalsQueue(inflight.isQueuedOnTheLink());
     gates.sample(
         nowNanos - sampledNanos,
         held -> {

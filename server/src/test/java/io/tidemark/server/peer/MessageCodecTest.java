@@ -80,7 +80,7 @@ class MessageCodecTest {
               true,
               true,
               true,
-              new Message.Archived(new TxId(4, 37), false),
+              true, new Message.Archived(new TxId(4, 37), false),
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),
           new LaterTerm(FROM, 6),

@@ -32,6 +32,8 @@ final class Network {
     private boolean cut;
     private long nanosPerBulkByte;
     private long bulkFreeAt;
+    private long nanosPerProposedByte;
+    private long proposalsFreeAt;
     private @Nullable List<Runnable> held;
 
     private Link(long delayNanos) {
@@ -50,6 +52,11 @@ final class Network {
     /** Queues bulk messages behind each other at this rate. Control messages pass. */
     void throttle(long bytesPerSecond) {
       nanosPerBulkByte = 1000 * World.MS / bytesPerSecond;
+    }
+
+    /** The same for proposals. */
+    void throttleProposals(long bytesPerSecond) {
+      nanosPerProposedByte = 1000 * World.MS / bytesPerSecond;
     }
 
     /**
@@ -73,6 +80,8 @@ final class Network {
       stallChance = 0;
       nanosPerBulkByte = 0;
       bulkFreeAt = 0;
+      nanosPerProposedByte = 0;
+      proposalsFreeAt = 0;
       List<Runnable> released = held;
       held = null;
       if (released != null) {
@@ -163,9 +172,12 @@ final class Network {
     world.trace(from, world.tracing() ? "-> " + to + " " + message : "");
     Proposal sent =
         world.chance(0.1) ? ProposalCodec.decode(ProposalCodec.encode(message)) : message;
+    Link link = link(from, to);
+    link.proposalsFreeAt =
+        Math.max(link.proposalsFreeAt, world.now()) + link.nanosPerProposedByte * sent.flat().length;
     carry(
-        link(from, to),
-        0,
+        link,
+        link.proposalsFreeAt - world.now(),
         () -> {
           Node node = to.node();
           if (node != null) {

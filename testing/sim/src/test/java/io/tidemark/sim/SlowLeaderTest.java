@@ -76,6 +76,23 @@ class SlowLeaderTest {
     assertThat(s.clients.attempts()).extracting(Attempt::status).doesNotContain(TxStatus.INVALID);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLeaderHandsOverIfTheProposalsOfAllItsNeighboursQueue(int narrowNeighbours) {
+    var s = new Scenario(7);
+    s.run(ofSeconds(7));
+    Machine old = s.leader();
+    List<Machine> neighbours = s.region("east").stream().filter(m -> !m.equals(old)).toList();
+    neighbours.forEach(neighbour -> writeSteadily(s, neighbour));
+    s.run(ofSeconds(2));
+
+    s.network.between(
+        neighbours.subList(0, narrowNeighbours), List.of(old), l -> l.throttleProposals(20_000));
+    s.run(ofSeconds(1));
+
+    assertThat(Scenario.inOffice(old)).isEqualTo(narrowNeighbours < neighbours.size());
+  }
+
   @Test
   void aLeaderStaysIfOnlyTheLinksOutOfItsRegionCollapse() {
     Scenario s = settled(7);
