@@ -270,7 +270,8 @@ public final class Follower implements RaftRole {
             health.applied(),
             health.stalled(),
             health.stopping(),
-            health.isOftenSlow(), health.proposalsQueue(),
+            health.isOftenSlow(),
+            health.proposalsQueue(),
             log.keepsHeads() ? null : archived(),
             gaps));
   }

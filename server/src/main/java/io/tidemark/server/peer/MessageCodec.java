@@ -233,7 +233,8 @@ public final class MessageCodec {
             .setApplied(m.applied())
             .setStalled(m.stalled())
             .setStopping(m.stopping())
-            .setSlow(m.slow()).setProposalsQueue(m.proposalsQueue());
+            .setSlow(m.slow())
+            .setProposalsQueue(m.proposalsQueue());
     Archived archived = m.archived();
     if (archived != null) {
       out.setArchiveEnd(encode(archived.end()))
@@ -267,7 +268,8 @@ public final class MessageCodec {
         natural(m.getApplied()),
         m.getStalled(),
         m.getStopping(),
-        m.getSlow(), m.getProposalsQueue(),
+        m.getSlow(),
+        m.getProposalsQueue(),
         m.hasArchiveEnd()
             ? new Archived(
                 decode(m.getArchiveEnd()), m.getArchiveState() == Peer.ArchiveState.CHECKED)

@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.store.os.ProcessorWait;
 import java.util.function.LongSupplier;
 
 /** The nanoseconds by which procedures are timed. */
@@ -10,6 +11,12 @@ public interface RunClock extends LongSupplier {
     return getAsLong();
   }
 
+  /** Begins to count the calling thread's wait for a processor, unless this time is made up. */
+  default ProcessorWait processorWaitFromNow() {
+    return ProcessorWait.NONE;
+  }
+
+  /** A clock that follows the real time. */
   static RunClock of(LongSupplier exact, LongSupplier rough) {
     return new RunClock() {
       @Override
@@ -20,6 +27,11 @@ public interface RunClock extends LongSupplier {
       @Override
       public long roughNanos() {
         return rough.getAsLong();
+      }
+
+      @Override
+      public ProcessorWait processorWaitFromNow() {
+        return ProcessorWait.fromNow();
       }
     };
   }

@@ -174,7 +174,8 @@ final class Network {
         world.chance(0.1) ? ProposalCodec.decode(ProposalCodec.encode(message)) : message;
     Link link = link(from, to);
     link.proposalsFreeAt =
-        Math.max(link.proposalsFreeAt, world.now()) + link.nanosPerProposedByte * sent.flat().length;
+        Math.max(link.proposalsFreeAt, world.now())
+            + link.nanosPerProposedByte * sent.flat().length;
     carry(
         link,
         link.proposalsFreeAt - world.now(),

@@ -686,7 +686,7 @@ final class TransactionContext implements StoredTransaction {
     onlyReads = procedure.isQuery();
     if (kind == RunningCall.Kind.QUERY) {
       readWriteSet.neverValidate();
-      processorWait = ProcessorWait.fromNow();
+      processorWait = options.nanoClock().processorWaitFromNow();
     }
     if (monitor != null) {
       var call = new RunningCall(procedure.name(), arguments, caller(), request.requestId(), kind);

@@ -16,6 +16,7 @@ import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.os.Scheduler;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Result;
+import io.tidemark.store.txn.RunClock;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.window.WindowLimits;
@@ -46,6 +47,10 @@ class RunningClockTest {
   private final RunningClock clock = new RunningClock(() -> nanos);
 
   private Result query(Runnable meanwhile) {
+    return query(clock::nowNanos, meanwhile);
+  }
+
+  private static Result query(RunClock timedBy, Runnable meanwhile) {
     var procedure =
         Procedure.query(
             "app.ask",
@@ -57,7 +62,7 @@ class RunningClockTest {
     var preparer =
         new Preparer(
             Catalog.of(List.of(new App("app", List.of(), List.of(procedure)))),
-            TransactionOptions.DEFAULT.withClocks(InstantSource.system(), clock::nowNanos));
+            TransactionOptions.DEFAULT.withClocks(InstantSource.system(), timedBy));
     try (Snapshot now = new Store(new MemoryEngine(), WindowLimits.defaults()).snapshot()) {
       var call = new Operation.Call("app.ask", Bytes.utf8("7"));
       return preparer.query(now, now, new Principal("north", Role.MEMBER), call);
@@ -112,7 +117,8 @@ class RunningClockTest {
             }
             done.set(true);
           };
-      Future<Result> answer = reader.submit(() -> query(work));
+      Future<Result> answer =
+          reader.submit(() -> query(RunClock.of(clock::nowNanos, clock::roughNanos), work));
       working.await();
       // The node's clock runs 25 times as fast as the real one.
       hog.execute(

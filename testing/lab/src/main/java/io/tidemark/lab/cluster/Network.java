@@ -38,7 +38,7 @@ public final class Network implements AutoCloseable {
     emulator =
         new LinkEmulator(
             Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 2), options.seed);
-    clientEmulator = Boolean.getBoolean("SAME") ? emulator : new LinkEmulator(1, ~options.seed);
+    clientEmulator = new LinkEmulator(1, ~options.seed);
     machines.forEach(machine -> regionOf.put(machine.name(), machine.region()));
   }
 
