@@ -16,9 +16,11 @@ import io.tidemark.replica.status.ReplicaStatus;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,6 +58,14 @@ public final class HeadChecks {
   private final Queue<Check> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicInteger size = new AtomicInteger();
   private final List<Check> waiting = new ArrayList<>();
+
+  /**
+   * The latest heads that the log was found to contain. Every client shows its heads again at each
+   * change of leader, and its requests would wait for seconds if they were all read from disk.
+   */
+  private final SequencedSet<Head> contained = new LinkedHashSet<>();
+
+  private long lastAppliedSeqno;
   private @Nullable Check reading;
   private long nextSweepNanos = Long.MIN_VALUE;
 
@@ -103,6 +113,10 @@ public final class HeadChecks {
       nextSweepNanos = nowNanos + SWEEP_NANOS;
     }
     long applied = replicaStatus.committed().seqno();
+    if (applied < lastAppliedSeqno) {
+      contained.clear(); // The log has been replaced.
+    }
+    lastAppliedSeqno = applied;
     waiting.removeIf(
         check ->
             (sweeps || check.head.id().seqno() <= applied) && tryAnswer(check, applied, nowNanos));
@@ -110,7 +124,7 @@ public final class HeadChecks {
 
   private boolean tryAnswer(Check check, long appliedSeqno, long nowNanos) {
     long seqno = check.head.id().seqno();
-    HeadVerdict verdict = consensus.judge(check.head, check.onDisk);
+    HeadVerdict verdict = judge(check);
     if (verdict.isHeld() && seqno > appliedSeqno) {
       verdict = HeadVerdict.AHEAD; // A read would not include it yet.
     }
@@ -125,9 +139,26 @@ public final class HeadChecks {
     if (check.equals(reading)) {
       reading = null;
     }
+    if (verdict == HeadVerdict.CONTAINED
+        && contained.add(check.head)
+        && contained.size() > CAPACITY) {
+      contained.removeFirst();
+    }
     size.decrementAndGet();
     check.result.complete(verdict);
     return true;
+  }
+
+  private HeadVerdict judge(Check check) {
+    HeadVerdict verdict = consensus.judge(check.head, check.onDisk);
+    boolean isRemembered =
+        verdict == HeadVerdict.TOO_OLD
+            && check.proved == null
+            && !check.isRead
+            && !check.equals(reading)
+            && check.head.id().seqno() > log.base().seqno()
+            && contained.contains(check.head);
+    return isRemembered ? HeadVerdict.CONTAINED : verdict;
   }
 
   /** One read at a time, so that old heads cannot take all of the threads that reruns need. */
