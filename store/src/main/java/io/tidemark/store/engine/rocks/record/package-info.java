@@ -1,6 +1,6 @@
 /**
- * The record in the engine: the rows that transactions append, which grow with time and not with
- * the number of keys.
+ * The part of the record that is not in the files of the package {@code recordfile}: rows that were
+ * appended while release 0.2.0 had to be able to read them, or were loaded from a backup.
  *
  * <p>They lie apart from the state, in {@code RecordSegments}. A flush writes its rows as one
  * sorted file whose keys all start with a segment's number. That number only rises, so the file

@@ -135,12 +135,23 @@ public final class StoredIndex implements FileIndex {
     List<Place> found = new ArrayList<>();
     var owner = new ByteWriter(128);
     var entries = new ByteReader();
+    // Where the last owner fell below the range's start. One that shares more with it does too.
+    int below = Integer.MAX_VALUE;
+    byte[] from = wanted.range().from();
     while (leaf.remaining() > 0 && found.size() < most) {
-      owner.truncate(leaf.getInt(owner.size()));
+      int shared = leaf.getInt(owner.size());
+      owner.truncate(shared);
       int rest = leaf.getLength();
       owner.put(leaf.array(), leaf.skip(rest), rest);
       int entryBytes = leaf.getLength();
       entries.reset(leaf.array(), leaf.skip(entryBytes), entryBytes);
+      if (shared > below) {
+        continue;
+      }
+      int differs = Arrays.mismatch(owner.array(), 0, owner.size(), from, 0, from.length);
+      boolean isBelow =
+          differs >= 0 && differs < Math.min(owner.size(), from.length) && Byte.compareUnsigned(owner.array()[differs], from[differs]) < 0;
+      below = isBelow ? differs : Integer.MAX_VALUE;
       long least = wanted.leastStamp(owner.array(), owner.size());
       long end = wanted.endStamp(owner.array(), owner.size());
       if (end == 0) {
