@@ -1,5 +1,7 @@
 package io.tidemark.store.posting;
 
+import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** One application's runs. One thread changes them, and any may ask for a {@link #view}. */
 final class ApplicationIndex implements AutoCloseable {
   private static final int MOST_REBUILT_TRANSACTIONS = 1 << 18;
+  private static final int TRANSACTIONS_FROM_FILES = 1 << 15;
   private static final int MOST_REBUILT_BYTES = 32 << 20;
 
   private record Runs(List<RunFile> files, OpenRun open) {}
@@ -112,17 +115,36 @@ final class ApplicationIndex implements AutoCloseable {
     if (limit <= examined) {
       return false;
     }
-    AppendedRows stretch = AppendedRows.read(state, examined, limit, MOST_REBUILT_BYTES);
-    for (AppendedRows.Appended row : stretch.rows()) {
-      Table table = tableOf(row.key());
-      if (table != null) {
-        runs.open.add(table, Space.userKey(row.key()), row.stored().bytes(), row.stored().term());
+    long inOneStep = Math.min(limit, examined + TRANSACTIONS_FROM_FILES);
+    try (Cursor inOrder = state.scanInCommitOrder(examined, inOneStep).orElse(null)) {
+      if (inOrder == null) {
+        AppendedRows stretch = AppendedRows.read(state, examined, limit, MOST_REBUILT_BYTES);
+        stretch.rows().forEach(row -> addStored(row.key(), row.stored()));
+        examined = stretch.through();
+      } else {
+        while (inOrder.next()) {
+          addStored(inOrder.key(), inOrder.value());
+        }
+        examined = inOneStep;
       }
     }
-    examined = stretch.through();
     sealIfFull();
     runs.open.mark();
     return true;
+  }
+
+  /** Whether the next rows lie in the record's files, which give them faster than the log does. */
+  boolean findsFilesIn(View state) {
+    try (Cursor inOrder = state.scanInCommitOrder(examined, examined).orElse(null)) {
+      return inOrder != null && state.position().seqno() > examined;
+    }
+  }
+
+  private void addStored(byte[] storedKey, Versioned row) {
+    Table table = tableOf(storedKey);
+    if (table != null) {
+      runs.open.add(table, Space.userKey(storedKey), row.bytes(), row.term());
+    }
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.tidemark.store.posting;
 
+import java.util.Arrays;
+import java.util.stream.Stream;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.RecordIndex.Place;
 import io.tidemark.api.procedure.RecordIndexer;
@@ -20,17 +22,26 @@ import org.jspecify.annotations.Nullable;
 final class OpenRun implements PostingRun {
   static final int POSTINGS_BETWEEN_MARKS = 2048;
 
+  private static final int LOGS = Long.SIZE;
+
   private final long after;
   private final RecordIndexer indexer;
   private final Sink sink = new Sink();
   private volatile long through;
 
-  private final PostingLog postings;
-  private int postingsAtMark;
+  /** In the order of their hashes. */
+  private final PostingLog[] logs;
 
-  // Where the postings since the last mark begin, and those of the last row.
-  private int markStart;
-  private int rowStart;
+  private int count;
+  private int postingsAtMark;
+  private long firstSeqno = Long.MAX_VALUE;
+
+  // Where each log's postings since the last mark begin, and those of the last row.
+  private final int[] markStarts = new int[LOGS];
+  private final int[] rowStarts = new int[LOGS];
+
+  /** A bit for each log in which the last row is listed. The others have no {@link #rowStarts}. */
+  private long logsOfRow;
 
   // The row that was added last.
   private @Nullable Table table;
@@ -42,12 +53,12 @@ final class OpenRun implements PostingRun {
   private long dateMillis;
 
   OpenRun(long after, RecordIndexer indexer) {
-    this(after, indexer, new PostingLog());
+    this(after, indexer, Stream.generate(PostingLog::new).limit(LOGS));
   }
 
-  private OpenRun(long after, RecordIndexer indexer, PostingLog postings) {
-    this.postings = postings;
-    this.markStart = postings.end();
+  private OpenRun(long after, RecordIndexer indexer, Stream<PostingLog> empty) {
+    this.logs = empty.toArray(PostingLog[]::new);
+    Arrays.setAll(markStarts, log -> logs[log].end());
     this.after = after;
     this.through = after;
     this.seqno = after;
@@ -65,23 +76,23 @@ final class OpenRun implements PostingRun {
   }
 
   int size() {
-    return postings.count();
+    return count;
   }
 
   /** That of its first posting. There must be one. */
   long firstSeqno() {
-    return postings.seqno(PostingLog.NONE + 1);
+    return firstSeqno;
   }
 
   /** The empty run that follows this one's last mark. */
   OpenRun successor() {
-    return new OpenRun(through, indexer, postings.emptyOfLikeSize());
+    return new OpenRun(through, indexer, Stream.of(logs).map(PostingLog::emptyOfLikeSize));
   }
 
   /** Adds the next row in commit order. If the indexer throws, the run must be thrown away. */
   synchronized void add(Table rowTable, Bytes key, Bytes value, long rowTerm) {
     long rowSeqno = RecordKey.seqno(key);
-    if (rowSeqno > seqno && postings.count() - postingsAtMark >= POSTINGS_BETWEEN_MARKS) {
+    if (rowSeqno > seqno && count - postingsAtMark >= POSTINGS_BETWEEN_MARKS) {
       mark();
     }
     table = rowTable;
@@ -90,39 +101,42 @@ final class OpenRun implements PostingRun {
     term = rowTerm;
     seqno = rowSeqno;
     numberAndTag = RecordKey.number(key) << Character.SIZE | Place.tagOf(RecordKey.owner(key));
-    rowStart = postings.end();
+    logsOfRow = 0;
     indexer.index(rowTable, key, value, sink);
   }
 
   /** Lets readers see all that was added. The last transaction must be whole. */
   synchronized void mark() {
     if (seqno > through) {
-      postings.post(MARKS, seqno, numberAndTag, dateMillis, postings.end());
-      postingsAtMark = postings.count();
-      markStart = postings.end();
+      int hash = hashOf(MARKS);
+      post(MARKS, hash, dateMillis, logs[logOf(hash)].end());
+      postingsAtMark = count;
+      Arrays.setAll(markStarts, log -> logs[log].end());
       through = seqno;
     }
   }
 
   @Override
   public synchronized @Nullable Posting last(byte[] key, long throughSeqno) {
+    PostingLog postings = logs[logOf(hashOf(key))];
     int at = postings.newestOf(key);
     while (at != PostingLog.NONE && postings.seqno(at) > throughSeqno) {
       at = postings.before(at, key);
     }
-    return at == PostingLog.NONE ? null : posting(at, totalThrough(at, key));
+    return at == PostingLog.NONE ? null : posting(postings, at, totalThrough(postings, at, key));
   }
 
   @Override
   public void offerAfter(byte[] key, long afterSeqno, Predicate<Posting> wanted) {
     List<Posting> found = new ArrayList<>();
     synchronized (this) {
-      int at = postings.newestOf(key);
-      long total = totalThrough(at, key);
+      PostingLog postings = logs[logOf(hashOf(key))];
+    int at = postings.newestOf(key);
+      long total = totalThrough(postings, at, key);
       for (;
           at != PostingLog.NONE && postings.seqno(at) > afterSeqno;
           at = postings.before(at, key)) {
-        found.add(posting(at, total));
+        found.add(posting(postings, at, total));
         total -= postings.amount(at);
       }
     }
@@ -136,15 +150,30 @@ final class OpenRun implements PostingRun {
 
   /** Writes all postings in a file's order. Only the adding thread may call it. */
   void writeTo(RunWriter out) throws IOException {
-    postings.writeTo(out);
+    for (PostingLog log : logs) {
+      log.writeTo(out);
+    }
   }
 
-  private Posting posting(int at, long total) {
+  private void post(byte[] key, int hash, long amount, int joinFrom) {
+    firstSeqno = Math.min(firstSeqno, seqno);
+    count += logs[logOf(hash)].post(key, hash, seqno, numberAndTag, amount, joinFrom) ? 1 : 0;
+  }
+
+  private static int hashOf(byte[] key) {
+    return RunPages.hash(key, 0, key.length);
+  }
+
+  private static int logOf(int hash) {
+    return (int) ((hash - (long) Integer.MIN_VALUE) * LOGS >>> Integer.SIZE);
+  }
+
+  private static Posting posting(PostingLog postings, int at, long total) {
     return new Posting(
         RunPages.place(postings.seqno(at), postings.numberAndTag(at)), postings.amount(at), total);
   }
 
-  private long totalThrough(int posting, byte[] key) {
+  private static long totalThrough(PostingLog postings, int posting, byte[] key) {
     long total = 0;
     for (int at = posting; at != PostingLog.NONE; at = postings.before(at, key)) {
       total += postings.amount(at);
@@ -156,12 +185,19 @@ final class OpenRun implements PostingRun {
   private final class Sink implements RecordIndexer.Postings {
     @Override
     public void list(Bytes key, long amount) {
-      postings.post(checked(key), seqno, numberAndTag, amount, rowStart);
+      int hash = hashOf(checked(key));
+      int log = logOf(hash);
+      if ((logsOfRow & (1L << log)) == 0) {
+        logsOfRow |= 1L << log;
+        rowStarts[log] = logs[log].end();
+      }
+      post(key.array(), hash, amount, rowStarts[log]);
     }
 
     @Override
     public void add(Bytes key, long amount) {
-      postings.post(checked(key), seqno, numberAndTag, amount, markStart);
+      int hash = hashOf(checked(key));
+      post(key.array(), hash, amount, markStarts[logOf(hash)]);
     }
 
     @Override

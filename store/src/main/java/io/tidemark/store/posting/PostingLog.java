@@ -9,7 +9,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Postings end to end in one array, in the order in which they came. Each is named by where it
+ * The postings of one range of hashes, end to end in one array, in the order in which they came. Each is named by where it
  * lies. Adding one reads no old posting, and so hardly waits for memory. Instead a reader follows a
  * chain that several keys share, and adds up the amounts itself. It is not thread-safe.
  *
@@ -33,10 +33,10 @@ final class PostingLog {
   private static final int KEY_LENGTH = 24;
   private static final int KEY = 25;
 
-  /** So few that their heads stay in the processor's cache. */
-  private static final int CHAINS = 1 << 14;
+  /** So few that the heads of all logs stay in the processor's cache. */
+  private static final int CHAINS = 256;
 
-  private static final int PREFETCHED = 64;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final int[] heads = new int[CHAINS];
   private byte[] bytes;
@@ -61,11 +61,7 @@ final class PostingLog {
 
   /** An empty one that can hold a little more than this one without growing. */
   PostingLog emptyOfLikeSize() {
-    return new PostingLog(end + end / 16, count + count / 16 + 1);
-  }
-
-  int count() {
-    return count;
+    return new PostingLog(end + end / 4, count + count / 4 + 1);
   }
 
   /** The name that the next posting will get. */
@@ -73,24 +69,29 @@ final class PostingLog {
     return end;
   }
 
-  /** Adds to the key's newest posting if that lies at or after {@code joinFrom}, or makes one. */
-  void post(byte[] key, long seqno, int numberAndTag, long amount, int joinFrom) {
-    int chain = chainOf(key);
+  /**
+   * Adds to the key's newest posting if that lies at or after {@code joinFrom}, or makes one. It
+   * says whether it has made one.
+   */
+  boolean post(byte[] key, int hash, long seqno, int numberAndTag, long amount, int joinFrom) {
+    int chain = chainOf(hash);
     int at = heads[chain] < joinFrom ? NONE : firstOf(key, heads[chain], joinFrom);
     long sum = amount;
-    if (at == NONE) {
-      at = append(key, chain);
+    boolean isNew = at == NONE;
+    if (isNew) {
+      at = append(key, hash, chain);
     } else {
       sum += amount(at);
     }
     LONG.set(bytes, at, seqno);
     LONG.set(bytes, at + AMOUNT, sum);
     INT.set(bytes, at + NUMBER_AND_TAG, numberAndTag);
+    return isNew;
   }
 
   /** The key's newest posting, or {@link #NONE}. */
   int newestOf(byte[] key) {
-    return firstOf(key, heads[chainOf(key)], NONE + 1);
+    return firstOf(key, heads[chainOf(RunPages.hash(key, 0, key.length))], NONE + 1);
   }
 
   /** The key's posting before this one, or {@link #NONE}. */
@@ -113,41 +114,40 @@ final class PostingLog {
   /** Writes all postings in a file's order. It changes nothing that a reader looks at. */
   void writeTo(RunWriter out) throws IOException {
     Arrays.sort(order, 0, count);
+    // A log fits the processor's cache, and reading it through is the quickest way to get it there.
+    int touched = 0;
+    for (int at = 0; at < end; at += CACHE_LINE_BYTES) {
+      touched += bytes[at];
+    }
+    prefetchSink += touched;
     for (int from = 0; from < count; ) {
-      from = writeSome(from, out);
+      from = writeOneHash(from, out);
     }
   }
 
-  /** Writes the postings of the next few hashes, and returns where it ended. */
-  private int writeSome(int start, RunWriter out) throws IOException {
-    int limit = Math.min(start + PREFETCHED, count);
-    int touched = 0;
-    for (int i = start; i < limit; i++) {
+  /** Returns where the next hash's postings start. */
+  private int writeOneHash(int from, RunWriter out) throws IOException {
+    int first = (int) order[from];
+    int to = from + 1;
+    boolean isOneKey = true;
+    for (; to < count && (order[to] ^ order[from]) >>> Integer.SIZE == 0; to++) {
+      isOneKey &= haveOneKey(first, (int) order[to]);
+    }
+    if (!isOneKey) {
+      sortByKey(from, to);
+    }
+    for (int i = from; i < to; i++) {
       int at = (int) order[i];
-      touched += bytes[at] + bytes[Math.min(at + 2 * KEY, end - 1)];
+      if (i == from || !isOneKey) {
+        out.beginKey(bytes, at + KEY, keyLength(at));
+      }
+      out.add(seqno(at), numberAndTag(at), amount(at));
     }
-    prefetchSink += touched;
-    int from = start;
-    while (from < limit) {
-      int first = (int) order[from];
-      int to = from + 1;
-      boolean isOneKey = true;
-      for (; to < count && (order[to] ^ order[from]) >>> Integer.SIZE == 0; to++) {
-        isOneKey &= compareKeys(first, (int) order[to]) == 0;
-      }
-      if (!isOneKey) {
-        sortByKey(from, to);
-      }
-      for (int i = from; i < to; i++) {
-        int at = (int) order[i];
-        if (i == from || !isOneKey) {
-          out.beginKey(bytes, at + KEY, keyLength(at));
-        }
-        out.add(seqno(at), numberAndTag(at), amount(at));
-      }
-      from = to;
-    }
-    return from;
+    return to;
+  }
+
+  private boolean haveOneKey(int one, int other) {
+    return Arrays.equals(bytes, one + KEY, one + KEY + keyLength(one), bytes, other + KEY, other + KEY + keyLength(other));
   }
 
   private void sortByKey(int from, int to) {
@@ -160,7 +160,7 @@ final class PostingLog {
     System.arraycopy(sorted, 0, order, from, sorted.length);
   }
 
-  private int append(byte[] key, int chain) {
+  private int append(byte[] key, int hash, int chain) {
     int at = end;
     end = Math.addExact(at, KEY + key.length);
     if (end > bytes.length) {
@@ -172,7 +172,7 @@ final class PostingLog {
     INT.set(bytes, at + PREVIOUS, heads[chain]);
     bytes[at + KEY_LENGTH] = (byte) key.length;
     Words.append(key, 0, bytes, at + KEY, key.length);
-    order[count++] = (long) RunPages.hash(key, 0, key.length) << Integer.SIZE | at;
+    order[count++] = (long) hash << Integer.SIZE | at;
     heads[chain] = at;
     return at;
   }
@@ -201,7 +201,7 @@ final class PostingLog {
     return Byte.toUnsignedInt(bytes[posting + KEY_LENGTH]);
   }
 
-  private static int chainOf(byte[] key) {
-    return (int) KeyHash.of(key) & (CHAINS - 1);
+  private static int chainOf(int hash) {
+    return (int) KeyHash.of(hash) & (CHAINS - 1);
   }
 }

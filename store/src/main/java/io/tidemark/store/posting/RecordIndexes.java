@@ -153,17 +153,16 @@ public final class RecordIndexes implements AutoCloseable {
   }
 
   /**
-   * Adds some of what the index has missed, and says whether there was any. The engine has those
+   * Adds some of what the index has missed, and says whether there was any. Segments have those
    * rows in key order, which makes them too dear to catch up from under a heavy load.
    */
   private boolean catchUp(ApplicationIndex index) throws IOException {
     long before = index.examined();
-    index.add(commits.fromLog(before));
-    if (index.examined() > before) {
-      return true;
-    }
     try (View state = engine.view()) {
-      return !index.isOvertakenIn(state) && index.rebuildFrom(state);
+      if (!index.findsFilesIn(state)) {
+        index.add(commits.fromLog(before));
+      }
+      return index.examined() > before || (!index.isOvertakenIn(state) && index.rebuildFrom(state));
     }
   }
 

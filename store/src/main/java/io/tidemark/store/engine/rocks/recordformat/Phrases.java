@@ -143,10 +143,20 @@ public final class Phrases {
     return Long.numberOfLeadingZeros(differences) / Byte.SIZE;
   }
 
+  /** Their first words are known to be equal. */
   private int sharedFrom(byte[] row, int at, int limit, int place) {
     int most = Math.min(limit, size - place);
-    int differs = Arrays.mismatch(row, at, at + most, text, place, place + most);
-    return differs < 0 ? most : differs;
+    int shared = Long.BYTES;
+    for (; shared + Long.BYTES <= most; shared += Long.BYTES) {
+      long differences = (long) WORD.get(row, at + shared) ^ (long) WORD.get(text, place + shared);
+      if (differences != 0) {
+        return shared + Long.numberOfTrailingZeros(differences) / Byte.SIZE;
+      }
+    }
+    while (shared < most && row[at + shared] == text[place + shared]) {
+      shared++;
+    }
+    return shared;
   }
 
   private static int slotOf(long word) {
