@@ -83,6 +83,7 @@ independent testers are given.
 | [Founding](founding.md) | Only an administrator's order founds a cluster, and it names the disks |
 | [Repair from the archive](repair-from-the-archive.md) | A state that no peer can replace is rebuilt from the archive, under the node's own log |
 | [Catching up from the archive](catching-up-from-the-archive.md) | A node that was long away replays the archive's log on a checkpoint of its own state |
+| [The record's files](record-files.md) | Rows are appended to files that are equal on every replica, repaired alone and archived once. That saves only 0.9 µs |
 | [A disk that stops growing](flat-disk.md) | The record retires while a second state still fits, and undated request IDs are refused before they fill the disk |
 | [Whose an archive is](archive-identity.md) | An archive names its history, and a restored cluster only reads it until it takes over |
 | [What a restore keeps](restore.md) | Old IDs keep their status, later ones are lost, and whole-state work takes no long pin |

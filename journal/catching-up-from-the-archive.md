@@ -1,7 +1,7 @@
 # Catching up from the archive
 
 **Decided:** A node that is behind its peers' logs replays the archive's log on a checkpoint of its own state, and installs that as it would a peer's copy.
-**Still holds:** Yes. Its speed on a large state has not been measured.
+**Still holds:** Yes. It has been timed only on a state of 1.5 GB.
 
 ## The problem
 
@@ -28,5 +28,7 @@ The last adds no state to consensus. The result goes through the same vetting an
 - After any failure, or 20 s without an answer from the archive, the node fetches a peer's copy as before.
 
 A replay is chosen while the node has missed under one transaction for every 2,000 bytes of its state. That is an estimate, from 6 µs for a transaction and 300 MB a second for a copy.
+
+In one run of three nodes on ten quiet cores, with a million accounts and the archive in a folder, a node had missed 600,000 transfers. It replayed and installed them in 3.2 s, which is 5.4 µs for each with cold code, and was ready 7.1 s after its start.
 
 `ArchiveRepairIT` has a real node catch up in this way, and then again from a peer with the archive gone. The simulator does not run this path.

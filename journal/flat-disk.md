@@ -16,9 +16,9 @@ It used to retire early only when under a quarter of the disk was free. By then 
 ## Copies of the state
 
 Each daily copy read every file twice, for its checksums and for its pieces' hashes, and read every shared piece back from the archive. Data files never change, so the copier now remembers their pieces by inode, size and time.
-It keeps that in memory, as a file of it would be one more thing to distrust after a crash. So the first copy after a start still reads everything. Each copy reads back a thirtieth of the shared pieces, or a gigabyte if that is more.
+At first it kept that only in memory, so the first copy after a start read everything. It is now also in a small file, without which that still happens. Each copy reads back a thirtieth of the shared pieces, or 64 MiB if that is more.
 
-**The record is still archived twice,** in the log and in the copies of the state. To leave it out of the copies, a restore would have to rebuild its segments from the log, or treat all of it as retired. Neither was built. One damaged file of the record also still costs a whole copy.
+The record was still archived twice, in the log and in the copies of the state, until it got [files of its own](record-files.md#archived-once).
 
 ## Undated request IDs
 

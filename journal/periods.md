@@ -1,8 +1,8 @@
 # The record, apart from the state
 
 **Decided:** appended rows go to segments that are never merged with each other, and leave in whole files when a committed horizon retires their period.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** for periods, retiring and summaries. Segments now hold only rows of 0.2.0, of a restored backup or of an embedded store.
+**Superseded by:** [the record's files](record-files.md).
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # An index of the record by account
 
 **Decided:** Each node derives an index from the record, off the write path. For each account it has the places of its rows, and their running sum.
-**Still holds:** Yes. It [reaches the archive](statements-from-the-archive.md) too.
+**Still holds:** Yes. It [reaches the archive](statements-from-the-archive.md) too, and its runs are now [larger and merged in tiers of 32](record-files.md#the-index-by-account).
 
 ## The problem
 

@@ -1,8 +1,8 @@
 # Should the record reuse the leader's packed bytes?
 
 **Decided:** no. The record stays in sorted segments of each replica's own, because it is under a fifth of what a replica spends after a commit.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** only in that the leader's bytes are not reused. Its estimate of the saving was right.
+**Superseded by:** [the record's files](record-files.md), which were built for their other uses.
 
 ## The problem
 

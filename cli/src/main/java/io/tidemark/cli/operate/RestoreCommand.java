@@ -101,6 +101,12 @@ public final class RestoreCommand implements Callable<Integer> {
   boolean withoutRetired;
 
   @Option(
+      names = "--retire-damaged",
+      description =
+          "If the archive has lost old log that the record needs, retire the record through there.")
+  boolean retiresDamaged;
+
+  @Option(
       names = "--forked",
       description =
           "The old history has forked, though neither its archive nor this node's folder says so."
@@ -258,6 +264,9 @@ public final class RestoreCommand implements Callable<Integer> {
     try (var _ = source.store();
         var helpers = Executors.newCachedThreadPool()) {
       ArchiveRestore restore = plan(source.checkedBy(signers(config)));
+      if (retiresDamaged) {
+        restore.goWithoutLostRecord();
+      }
       return Restoration.run(
           config,
           Restoration.firstTerm(config, config.cluster(), Succession.of(source).highestTerm()),

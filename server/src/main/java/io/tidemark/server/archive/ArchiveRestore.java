@@ -7,12 +7,14 @@ import io.tidemark.replica.Batches;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -26,6 +28,8 @@ public final class ArchiveRestore {
   private final TermHistory terms;
   private final long lastSeqno;
   private final long lastMillis;
+  private boolean goesWithoutLostRecord;
+  private boolean hasMetLostRecord;
 
   private ArchiveRestore(
       Archive archive, ArchivedLog log, TermHistory terms, long lastSeqno, long lastMillis) {
@@ -198,6 +202,11 @@ public final class ArchiveRestore {
     return Optional.empty();
   }
 
+  /** Lets it take a copy without the files of the record that the archive has lost. */
+  public void goWithoutLostRecord() {
+    goesWithoutLostRecord = true;
+  }
+
   /**
    * Fills an empty engine.
    *
@@ -208,7 +217,13 @@ public final class ArchiveRestore {
   public TermHistory into(Engine engine, Path scratch, AtOnce atOnce, Consumer<String> progress)
       throws IOException {
     loadCopy(engine, scratch, atOnce, progress);
-    return replay(engine, atOnce, progress);
+    try {
+      return replay(engine, atOnce, progress);
+    } catch (IOException e) {
+      String advice =
+          ". A later copy of the state lacks only some of the record, and --retire-damaged restores that";
+      throw hasMetLostRecord ? new IOException(e.getMessage() + advice, e) : e;
+    }
   }
 
   /** Applies the log that the engine lacks, and returns the term history through its position. */
@@ -266,17 +281,18 @@ public final class ArchiveRestore {
           StateCopy copy = listed.read(part);
           if (copy.millis() <= lastMillis) {
             var done = new AtomicLong();
-            copy.download(
-                part,
-                terms,
-                scratch,
-                atOnce,
-                bytes ->
-                    progress.accept(
-                        "Fetched %,d of %,d bytes of the state at %s"
-                            .formatted(done.addAndGet(bytes), copy.bytes(), at)));
+            Map<String, IOException> lost =
+                copy.download(
+                    part,
+                    terms,
+                    scratch,
+                    atOnce,
+                    bytes ->
+                        progress.accept(
+                            "Fetched %,d of %,d bytes of the state at %s"
+                                .formatted(done.addAndGet(bytes), copy.bytes(), at)));
             progress.accept("Checking the state at " + at);
-            engine.verify(scratch);
+            verify(engine, scratch, lost);
             var _ = engine.replaceWith(scratch);
             return;
           }
@@ -286,5 +302,17 @@ public final class ArchiveRestore {
       }
     }
     Trees.delete(scratch);
+  }
+
+  private void verify(Engine engine, Path copy, Map<String, IOException> lost) throws IOException {
+    if (lost.isEmpty()) {
+      engine.verify(copy);
+    } else if (goesWithoutLostRecord) {
+      var _ =
+          Checkpoints.verifyAllBut(copy, file -> lost.containsKey(file.getFileName().toString()));
+    } else {
+      hasMetLostRecord = true;
+      throw lost.values().iterator().next();
+    }
   }
 }

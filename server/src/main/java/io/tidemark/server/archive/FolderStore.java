@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.log.disk.FileDisk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -18,6 +21,7 @@ import java.util.stream.Stream;
 
 /** Objects as files. */
 final class FolderStore implements ObjectStore {
+  private static final int SYNC_BYTES = 1 << 20;
   private static final String DRAFT_PREFIX = ".";
 
   private final Path root;
@@ -42,8 +46,7 @@ final class FolderStore implements ObjectStore {
     makeFolder(folder);
     Path draft = folder.resolve(DRAFT_PREFIX + UUID.randomUUID());
     try {
-      Files.write(draft, content);
-      FileDisk.sync(draft);
+      writeDurably(draft, content);
       try {
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
       } catch (FileSystemException e) {
@@ -132,6 +135,19 @@ final class FolderStore implements ObjectStore {
       throw new IOException(
           "the folder %s is not there; mount it. For an archive that is new or lost, run 'tidemark archive move'"
               .formatted(landmark));
+    }
+  }
+
+  /** It syncs in steps, so that a log on the same disk never waits for a whole object. */
+  private static void writeDurably(Path file, byte[] content) throws IOException {
+    try (var out =
+        FileChannel.open(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+      int done = 0;
+      do {
+        done +=
+            out.write(ByteBuffer.wrap(content, done, Math.min(SYNC_BYTES, content.length - done)));
+        out.force(done == content.length);
+      } while (done < content.length);
     }
   }
 }

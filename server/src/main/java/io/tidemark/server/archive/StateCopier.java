@@ -48,7 +48,7 @@ public final class StateCopier {
   private static final long REREAD_BYTES_PER_MILLI = 1_000;
 
   /** Each copy reads back this much of the files that it shares with the last, or else a share. */
-  private static final long LEAST_RECHECKED_BYTES = 1L << 30;
+  private static final long LEAST_RECHECKED_BYTES = 64 << 20;
 
   private static final int MOST_COPIES_BETWEEN_CHECKS = 30;
 
@@ -61,7 +61,6 @@ public final class StateCopier {
   private final InstantSource clock;
   private final InstantSource lasting;
   private final AtOnce atOnce;
-  private final RecordKeeping recordKeeping;
   private final Consumer<IOException> onDamage;
   private long logBytesAtLastCopy;
   private String lastSeen = "";
@@ -78,6 +77,9 @@ public final class StateCopier {
   private final Set<String> spoilt = new HashSet<>();
 
   private boolean mustReplace;
+
+  /** Whether no restore can reach the present until the copy that is being made is published. */
+  private boolean isUrgent;
 
   /** A file of the record has failed its checksum, so the engine is to check them all. */
   private boolean doubtsRecord;
@@ -112,13 +114,13 @@ public final class StateCopier {
     this.clock = clock;
     this.lasting = lasting;
     this.uploaded = new CopiedFiles(scratch.resolveSibling("copied"));
-    this.recordKeeping = new RecordKeeping(archive, scratch, atOnce, this::isWhole);
   }
 
   /** Does what is due, which may take hours. */
   public synchronized void step() throws IOException {
     Archiver.Progress now = progress.get();
     if (unpublished == null && now.writing() && (isDue(now) || findsRot())) {
+      isUrgent = !now.restorable() || mustReplace;
       unpublished = upload();
       now = progress.get();
     }
@@ -138,7 +140,7 @@ public final class StateCopier {
   private void publish(StateCopy copy, long millis) throws IOException {
     int turns = turnsFor(copy.bytes());
     try {
-      recordKeeping.requireHeld(copy.record(), name -> isDueForCheck(name, turns));
+      recordKeeping().requireHeld(copy.record(), name -> isDueForCheck(name, turns));
     } catch (IOException e) {
       doubtsRecord = e.getCause() instanceof EngineException;
       throw e;
@@ -147,6 +149,18 @@ public final class StateCopier {
     mustReplace = false;
     doubtsRecord = false;
     LOG.info("Archived the state at {}, of {} bytes", copy.position(), copy.bytes());
+  }
+
+  /**
+   * A routine copy makes two requests at a time. More would take the cores and the disk from
+   * writes.
+   */
+  private AtOnce pace() {
+    return isUrgent ? atOnce : new AtOnce(atOnce.helpers(), Math.min(atOnce.most(), 2));
+  }
+
+  private RecordKeeping recordKeeping() {
+    return new RecordKeeping(archive, scratch, pace(), this::isWhole);
   }
 
   /** What copies of this size share is read back by one in so many. */
@@ -165,6 +179,7 @@ public final class StateCopier {
   synchronized long replace(List<StateCopy.Listed> useless) throws IOException {
     if (unpublished == null && useless.containsAll(StateCopy.list(archive))) {
       mustReplace = true;
+      isUrgent = true;
       unpublished = upload();
       step();
     }
@@ -269,16 +284,17 @@ public final class StateCopier {
       record.sort(Comparator.comparingLong(file -> file.id().after()));
       var copy = new StateCopy(position, node, 0, files, record);
       int turns = turnsFor(copy.bytes());
-      atOnce.forEach(
-          StateCopy.placesIn(files),
-          place -> upload(place, present, turns),
-          (place, piece) -> {
-            place.file().pieces().add(piece);
-            if (place.isLast()) {
-              // The checkpoint's link would keep a file that compaction has since replaced.
-              Files.delete(scratch.resolve(place.file().name()));
-            }
-          });
+      pace()
+          .forEach(
+              StateCopy.placesIn(files),
+              place -> upload(place, present, turns),
+              (place, piece) -> {
+                place.file().pieces().add(piece);
+                if (place.isLast()) {
+                  // The checkpoint's link would keep a file that compaction has since replaced.
+                  Files.delete(scratch.resolve(place.file().name()));
+                }
+              });
       uploaded.replace(byId);
       uploads++;
       return copy;
@@ -399,7 +415,7 @@ public final class StateCopier {
         copy.readIfWhole(archive).ifPresentOrElse(kept::add, () -> unreadable.add(copy));
       }
     }
-    recordKeeping.doWithoutLogThrough(seqno, kept);
+    recordKeeping().doWithoutLogThrough(seqno, kept);
     // Without a record, a retention that is lengthened later would take this for a loss.
     ArchiveIdentity.giveUpThrough(archive, seqno);
     for (ArchiveIdentity.Entry lost :
@@ -421,7 +437,7 @@ public final class StateCopier {
     ChunkHead.deleteThrough(archive, seqno - 1);
     // A list's fault may pass, so what it may name stays until it is old itself.
     if (unreadable.isEmpty()) {
-      recordKeeping.deleteUnusedThrough(seqno, kept);
+      recordKeeping().deleteUnusedThrough(seqno, kept);
     }
     if (unreadable.stream().noneMatch(copy -> copy.node().equals(node))) {
       deletePiecesUnusedBy(kept);

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -186,8 +187,12 @@ record StateCopy(TxId position, String node, long millis, List<File> files, List
     archive.put(archive.folder("state") + name, Json.write(stored).array());
   }
 
-  /** Writes the files into a folder. Pieces that an earlier attempt left there are kept. */
-  void download(
+  /**
+   * Writes the files into a folder. Pieces that an earlier attempt left there are kept.
+   *
+   * @return the files of the record that the archive has lost, by name, each with the reason
+   */
+  Map<String, IOException> download(
       Archive archive, TermHistory terms, Path folder, AtOnce atOnce, LongConsumer onBytes)
       throws IOException {
     Set<Path> wanted =
@@ -214,10 +219,26 @@ record StateCopy(TxId position, String node, long millis, List<File> files, List
         placesIn(files),
         place -> fetch(archive, folder, place),
         (_, bytes) -> onBytes.accept(bytes));
+    Map<String, IOException> lost = new LinkedHashMap<>();
     atOnce.forEach(
         record,
-        file -> new ArchivedRecord(archive).fetch(file.id(), terms, folder),
-        (file, _) -> onBytes.accept(file.bytes));
+        file -> tryToFetch(archive, terms, folder, file),
+        (file, failure) -> {
+          failure.ifPresent(why -> lost.put(file.name, why));
+          onBytes.accept(file.bytes);
+        });
+    return lost;
+  }
+
+  private static Optional<IOException> tryToFetch(
+      Archive archive, TermHistory terms, Path folder, Named file) throws IOException {
+    try {
+      var _ = new ArchivedRecord(archive).fetch(file.id(), terms, folder);
+      return Optional.empty();
+    } catch (DamagedObjectException | NoSuchFileException e) {
+      Files.deleteIfExists(folder.resolve(file.name));
+      return Optional.of(e);
+    }
   }
 
   private int fetch(Archive archive, Path folder, Place place) throws IOException {

@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.procedure.Table;
@@ -21,20 +22,24 @@ import io.tidemark.server.config.Memory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Pem;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.history.Restore;
+import io.tidemark.store.period.EarlyRetirement;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -154,14 +159,39 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
               config, key -> state.get(Space.of(Table.REVOKED).key(key)) != null);
         }
         restored = engine.position();
+        Optional<Horizon> horizon = horizonPastLostFiles(engine);
+        start =
+            resume(engine, terms, term, since.revoked(), horizon).knowingOfFork(since.forkedTerm());
+        if (horizon.isPresent()) {
+          // Files retire once no version can need them, so the history goes first.
+          engine.finishLoad(engine.position());
+          engine.maintain();
+          var _ = engine.flush();
+        }
         retired = retiredIn(engine);
-        start = resume(engine, terms, term, since.revoked()).knowingOfFork(since.forkedTerm());
       }
       startLog(data, start);
       data.finishRestore();
       var parent = Ancestry.of(start.terms(), config.cluster()).parent();
       return new Restoration(
           restored, start.id(), retired, parent.map(Ancestry.Ancestor::id).orElse(null));
+    }
+  }
+
+  /** A horizon that retires the files of the record which the loader has gone without, if any. */
+  private static Optional<Horizon> horizonPastLostFiles(RocksEngine engine) throws IOException {
+    List<RecordFileId> lost = engine.damagedRecordFiles();
+    if (lost.isEmpty()) {
+      return Optional.empty();
+    }
+    try (Snapshot state = Snapshot.of(engine.view())) {
+      Optional<Horizon> horizon = EarlyRetirement.through(lost.getLast().through(), state);
+      if (horizon.isEmpty()) {
+        throw new IOException(
+            "the record after sequence number %d is lost, and is too recent to retire: its period has no summary yet"
+                .formatted(lost.getLast().after()));
+      }
+      return horizon;
     }
   }
 
@@ -181,6 +211,15 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
   /** Adds the mark to a loaded engine, and says where the log goes on. */
   public static LogPosition resume(
       Engine engine, TermHistory terms, long term, Map<Bytes, Bytes> revoked) {
+    return resume(engine, terms, term, revoked, Optional.empty());
+  }
+
+  private static LogPosition resume(
+      Engine engine,
+      TermHistory terms,
+      long term,
+      Map<Bytes, Bytes> revoked,
+      Optional<Horizon> horizon) {
     TxId restored = engine.position();
     Hasher hash =
         Hashing.farmHashFingerprint64().newHasher().putUnencodedChars(restored.toString());
@@ -195,6 +234,11 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
               hash.putBytes(stored);
             }
           });
+    }
+    if (horizon.isPresent()) {
+      byte[] row = Json.write(horizon.get()).array();
+      mark.write(Space.of(Horizon.TABLE).key(Horizon.KEY), row);
+      hash.putBytes(row);
     }
     mark.endTransaction();
     engine.apply(List.of(mark.seal()));

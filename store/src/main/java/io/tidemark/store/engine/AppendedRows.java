@@ -38,12 +38,13 @@ public record AppendedRows(List<Appended> rows, long through) {
 
   /**
    * Reads those after one sequence number, and up to another at most. The span is shortened if they
-   * outgrow {@code mostBytes}, but not to less than one transaction.
+   * outgrow {@code mostBytes} or the segments end, but not to less than one transaction.
    */
   public static AppendedRows read(View state, long after, long limit, long mostBytes) {
+    long files = state.inCommitOrderAfter();
     try (Cursor inOrder = state.scanInCommitOrder(after, limit).orElse(null)) {
       return inOrder == null
-          ? readAndSort(state, after, limit, mostBytes)
+          ? readAndSort(state, after, files > after ? Math.min(limit, files) : limit, mostBytes)
           : readInOrder(inOrder, limit, mostBytes);
     }
   }

@@ -57,6 +57,11 @@ public interface View extends AutoCloseable {
     return Optional.empty();
   }
 
+  /** The sequence number after which {@link #scanInCommitOrder} has the rows. */
+  default long inCommitOrderAfter() {
+    return Long.MAX_VALUE;
+  }
+
   /** The record's files that this version has whole, oldest first. Each follows the last. */
   default List<RecordFileId> recordFiles() {
     return List.of();

@@ -1,7 +1,5 @@
 package io.tidemark.store.posting;
 
-import io.tidemark.store.engine.Cursor;
-import io.tidemark.store.data.Versioned;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
@@ -12,8 +10,10 @@ import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.engine.AppendedRows;
+import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.View;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -135,9 +135,7 @@ final class ApplicationIndex implements AutoCloseable {
 
   /** Whether the next rows lie in the record's files, which give them faster than the log does. */
   boolean findsFilesIn(View state) {
-    try (Cursor inOrder = state.scanInCommitOrder(examined, examined).orElse(null)) {
-      return inOrder != null && state.position().seqno() > examined;
-    }
+    return state.inCommitOrderAfter() <= examined && examined < state.position().seqno();
   }
 
   private void addStored(byte[] storedKey, Versioned row) {

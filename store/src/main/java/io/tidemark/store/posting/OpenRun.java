@@ -1,7 +1,5 @@
 package io.tidemark.store.posting;
 
-import java.util.Arrays;
-import java.util.stream.Stream;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.RecordIndex.Place;
 import io.tidemark.api.procedure.RecordIndexer;
@@ -10,9 +8,11 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.Space;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -131,7 +131,7 @@ final class OpenRun implements PostingRun {
     List<Posting> found = new ArrayList<>();
     synchronized (this) {
       PostingLog postings = logs[logOf(hashOf(key))];
-    int at = postings.newestOf(key);
+      int at = postings.newestOf(key);
       long total = totalThrough(postings, at, key);
       for (;
           at != PostingLog.NONE && postings.seqno(at) > afterSeqno;

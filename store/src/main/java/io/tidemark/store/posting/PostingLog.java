@@ -9,9 +9,10 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * The postings of one range of hashes, end to end in one array, in the order in which they came. Each is named by where it
- * lies. Adding one reads no old posting, and so hardly waits for memory. Instead a reader follows a
- * chain that several keys share, and adds up the amounts itself. It is not thread-safe.
+ * The postings of one range of hashes, end to end in one array, in the order in which they came.
+ * Each is named by where it lies. Adding one reads no old posting, and so hardly waits for memory.
+ * Instead a reader follows a chain that several keys share, and adds up the amounts itself. It is
+ * not thread-safe.
  *
  * <pre>
  * posting = sequence number (8), amount (8), row's number and tag (4), previous in its chain (4),
@@ -147,7 +148,13 @@ final class PostingLog {
   }
 
   private boolean haveOneKey(int one, int other) {
-    return Arrays.equals(bytes, one + KEY, one + KEY + keyLength(one), bytes, other + KEY, other + KEY + keyLength(other));
+    return Arrays.equals(
+        bytes,
+        one + KEY,
+        one + KEY + keyLength(one),
+        bytes,
+        other + KEY,
+        other + KEY + keyLength(other));
   }
 
   private void sortByKey(int from, int to) {

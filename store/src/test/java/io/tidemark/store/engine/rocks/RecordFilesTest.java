@@ -246,6 +246,22 @@ class RecordFilesTest {
   }
 
   @Test
+  void aReadInCommitOrderThatStartsInTheSegmentsDoesNotSortTheFiles() {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
+      append(rig, 3, 10);
+      rig.isDated = true;
+      append(rig, 5, 10);
+
+      try (View view = rig.engine.view()) {
+        AppendedRows first = AppendedRows.read(view, 0, 2, Long.MAX_VALUE);
+        assertThat(first.rows()).hasSize(3);
+        assertThat(AppendedRows.read(view, first.through(), 2, Long.MAX_VALUE).rows()).hasSize(5);
+      }
+      assertThat(rig.engine.state().record().files().seeks()).isZero();
+    }
+  }
+
+  @Test
   void retiredFilesLeaveTheDiskButNotFromUnderAReader() {
     try (Rig rig = withFiles("state", 4)) {
       List<RecordFileId> files = filesOf(rig);

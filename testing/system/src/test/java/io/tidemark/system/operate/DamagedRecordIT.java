@@ -1,13 +1,21 @@
 package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.common.collect.Streams;
 import io.tidemark.admin.Await;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.engine.AppendedRows;
+import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.RecordFileId;
+import io.tidemark.store.engine.rocks.RocksEngine;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,25 +30,17 @@ import org.junit.jupiter.api.io.TempDir;
 class DamagedRecordIT {
   private static final String COMPARE_ROWS = "tidemark compare --rows --dir c";
 
+  private static final int DISK_MIB = 8192;
+
   @TempDir Path folder;
 
   @Test
   void aFileComesFromAPeerOrFromTheArchiveIfEveryNodeHasLostIt() throws IOException {
-    var usual = ClusterOptions.BUDGET;
-    var budget =
-        usual
-            .withLogDisk(16 << 20)
-            .withRetentions(
-                usual.historyRetention(), Duration.ofSeconds(12), usual.recordRetention());
-    var options = LocalCluster.options().voters(3).budget(budget).small().archiveInFolder(null);
-    try (var cluster = options.folder(folder.resolve("c")).start();
+    try (var cluster = start(3);
         var notes = Notes.in(cluster)) {
       var shell = new Shell(folder);
       List<String> names = cluster.file().names();
-      var account = Map.of("account", "north/a", "currency", "EUR", "balance", 0);
-      notes.client().write(Write.call(Ledger.OPEN, Map.of("accounts", List.of(account))));
-      var funding = Map.of("account", "north/a", "amount", 1, "currency", "EUR", "reference", "f");
-      long funded = notes.client().write(Write.call(Ledger.FUND, funding)).id().seqno();
+      long funded = fund(notes);
       notes.outgrowTheLogOf(names, 24);
       Await.until(
           "a finished file on every node",
@@ -73,6 +73,116 @@ class DamagedRecordIT {
           .containsPattern("has replaced \\S+ from the archive")
           .doesNotContain("Fetching the checkpoint", "Rebuilding it");
     }
+  }
+
+  @Test
+  void rowsThatAFullDiskRefusesAreWrittenOnceThereIsRoom() throws IOException {
+    try (var cluster = start(1);
+        var notes = Notes.in(cluster)) {
+      var node = cluster.process(cluster.file().names().getFirst());
+      var shell = new Shell(folder);
+      node.disk().orElseThrow().fillFor("-open");
+      var _ = notes.client().writeAsync(openAccount());
+      shell.eventually("cat " + node.log(), "The disk is full");
+      node.disk().orElseThrow().mend();
+
+      shell.eventually("tidemark ledger audit --full --dir c", "as do the payments");
+      assertThat(shell.ok("tidemark ledger statement --dir c north/a")).contains("north/a");
+    }
+  }
+
+  @Test
+  void aRestoreMakesTheFilesFromTheLogAndRetiresOneWhoseLogIsLostOnlyIfTold() throws IOException {
+    var shell = new Shell(folder);
+    long funded;
+    try (var cluster = start(1);
+        var notes = Notes.in(cluster)) {
+      funded = fund(notes);
+      String node = cluster.file().names().getFirst();
+      Await.until(
+          "a finished file", Notes.PATIENCE, () -> fileWith(funded, notes, node).isPresent());
+      notes.write(280); // So much log makes a copy of the state fall due.
+      Await.until(
+          "a copy with that file",
+          Notes.PATIENCE,
+          () -> archived("state").stream().anyMatch(copy -> seqnoOf(copy) > funded + 200));
+      shell.ok("tidemark archive sync --dir c");
+    }
+    for (String name : List.of("whole", "lacking")) {
+      shell.ok("tidemark init --dir %s --from c".formatted(name));
+    }
+    String restore =
+        "tidemark restore --archive %s ".formatted(folder.resolve("c/archive").toUri());
+    assertThat(shell.ok(restore + "whole/east-1/node.toml")).doesNotContain("Passing over");
+
+    Files.delete(
+        archived("log").stream()
+            .filter(chunk -> seqnoOf(chunk) >= funded)
+            .findFirst()
+            .orElseThrow());
+    assertThat(shell.run(restore + "lacking/east-1/node.toml").output())
+        .contains("--retire-damaged");
+    shell.ok(restore + "--retire-damaged lacking/east-1/node.toml");
+
+    for (String name : List.of("whole", "lacking")) {
+      try (var engine =
+              RocksEngine.open(
+                  folder.resolve(name + "/east-1/data/engine"), EngineOptions.DEFAULT);
+          var state = engine.view()) {
+        long retired = Horizon.read(state::get).retiredThrough().seqno();
+        assertThat(engine.damage()).isEmpty();
+        assertThat(state.position().seqno()).isGreaterThan(funded + 280);
+        assertThat(retired >= funded).isEqualTo(name.equals("lacking"));
+        assertThat(AppendedRows.read(state, funded - 1, funded, 1 << 20).rows().isEmpty())
+            .isEqualTo(retired >= funded);
+      }
+    }
+  }
+
+  private LocalCluster start(int voters) throws IOException {
+    var usual = ClusterOptions.BUDGET;
+    var budget =
+        usual
+            .withLogDisk(16 << 20)
+            .withRetentions(
+                usual.historyRetention(), Duration.ofSeconds(12), usual.recordRetention());
+    var options =
+        LocalCluster.options().voters(voters).budget(budget).small().archiveInFolder(null);
+    // On a machine whose disk is three quarters full, the record would otherwise retire early.
+    assumeTrue(FaultyDisk.isAvailable(), "resizing a disk takes a C compiler");
+    LocalCluster cluster = options.faultyDisks(true).folder(folder.resolve("c")).start();
+    for (String node : cluster.file().names()) {
+      cluster.process(node).disk().orElseThrow().shrinkTo(DISK_MIB);
+    }
+    return cluster;
+  }
+
+  private static Write openAccount() {
+    return Write.call(
+        Ledger.OPEN,
+        Map.of("accounts", List.of(Map.of("account", "north/a", "currency", "EUR", "balance", 5))));
+  }
+
+  /** Appends a row to the record, and returns its sequence number. */
+  private static long fund(Notes notes) {
+    notes.client().write(openAccount());
+    var funding = Map.of("account", "north/a", "amount", 1, "currency", "EUR", "reference", "f");
+    return notes.client().write(Write.call(Ledger.FUND, funding)).id().seqno();
+  }
+
+  /** The archive's objects of one kind, oldest first. */
+  private List<Path> archived(String kind) {
+    return Streams.stream(
+            com.google.common.io.Files.fileTraverser()
+                .breadthFirst(folder.resolve("c/archive").toFile()))
+        .map(File::toPath)
+        .filter(file -> file.toString().matches(".*/" + kind + "/(.*/)?\\d{18}-.*"))
+        .sorted()
+        .toList();
+  }
+
+  private static long seqnoOf(Path object) {
+    return Long.parseLong(object.getFileName().toString().substring(0, 18));
   }
 
   private static Optional<Path> fileWith(long seqno, Notes notes, String node) {

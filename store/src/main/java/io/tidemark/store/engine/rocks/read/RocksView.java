@@ -99,6 +99,11 @@ public final class RocksView implements View {
   }
 
   @Override
+  public long inCommitOrderAfter() {
+    return state.recordFiles().after();
+  }
+
+  @Override
   public List<RecordFileId> recordFiles() {
     List<RecordFileId> files = state.recordFiles().within(retiredSeqno(), position.seqno());
     requireKeptIfPast();

@@ -193,8 +193,9 @@ public final class RecordFiles {
   public long storedBytes(StateSection section) {
     double bytes = 0;
     try (var reads = new FileReads(this)) {
-      for (RecordFile file : touching(section.after(), section.through())) {
-        bytes += reads.shareOf(file, section.range()) * file.bytes();
+      for (List<RecordFile> alike : inFewGroups(touching(section.after(), section.through()))) {
+        long whole = alike.stream().mapToLong(RecordFile::bytes).sum();
+        bytes += reads.shareOf(alike.getFirst(), section.range()) * whole;
       }
     }
     return (long) bytes;
@@ -209,15 +210,19 @@ public final class RecordFiles {
    */
   public Map<String, Double> tableWeights() {
     Map<String, Double> weights = new HashMap<>();
-    List<RecordFile> files = all;
     try (var reads = new FileReads(this)) {
-      for (List<RecordFile> alike : Lists.partition(files, files.size() / SAMPLED_FILES + 1)) {
+      for (List<RecordFile> alike : inFewGroups(all)) {
         if (!isDamaged(alike.getFirst())) {
           weigh(alike.getFirst(), reads, weights);
         }
       }
     }
     return weights;
+  }
+
+  /** An estimate takes the first file of each group for all of them. */
+  private static List<List<RecordFile>> inFewGroups(List<RecordFile> files) {
+    return Lists.partition(files, files.size() / SAMPLED_FILES + 1);
   }
 
   private static void weigh(RecordFile file, FileReads reads, Map<String, Double> weights) {

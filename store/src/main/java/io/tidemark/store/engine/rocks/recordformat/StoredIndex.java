@@ -150,7 +150,9 @@ public final class StoredIndex implements FileIndex {
       }
       int differs = Arrays.mismatch(owner.array(), 0, owner.size(), from, 0, from.length);
       boolean isBelow =
-          differs >= 0 && differs < Math.min(owner.size(), from.length) && Byte.compareUnsigned(owner.array()[differs], from[differs]) < 0;
+          differs >= 0
+              && differs < Math.min(owner.size(), from.length)
+              && Byte.compareUnsigned(owner.array()[differs], from[differs]) < 0;
       below = isBelow ? differs : Integer.MAX_VALUE;
       long least = wanted.leastStamp(owner.array(), owner.size());
       long end = wanted.endStamp(owner.array(), owner.size());
