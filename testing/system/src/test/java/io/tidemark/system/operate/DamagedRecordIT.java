@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -82,12 +83,14 @@ class DamagedRecordIT {
       var node = cluster.process(cluster.file().names().getFirst());
       var shell = new Shell(folder);
       node.disk().orElseThrow().fillFor("-open");
-      var _ = notes.client().writeAsync(openAccount());
+      var funded = CompletableFuture.supplyAsync(() -> fund(notes));
       shell.eventually("cat " + node.log(), "The disk is full");
       node.disk().orElseThrow().mend();
+      long seqno = funded.join();
 
       shell.eventually("tidemark ledger audit --full --dir c", "as do the payments");
-      assertThat(shell.ok("tidemark ledger statement --dir c north/a")).contains("north/a");
+      assertThat(shell.ok("tidemark ledger statement --dir c north/a"))
+          .containsOnlyOnce("." + seqno + " ");
     }
   }
 
