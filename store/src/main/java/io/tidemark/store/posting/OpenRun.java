@@ -165,7 +165,7 @@ final class OpenRun implements PostingRun {
   }
 
   private static int logOf(int hash) {
-    return (int) ((hash - (long) Integer.MIN_VALUE) * LOGS >>> Integer.SIZE);
+    return (int) (((hash - (long) Integer.MIN_VALUE) * LOGS) >>> Integer.SIZE);
   }
 
   private static Posting posting(PostingLog postings, int at, long total) {

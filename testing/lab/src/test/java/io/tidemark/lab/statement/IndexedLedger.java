@@ -14,6 +14,7 @@ import io.tidemark.store.Store;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.posting.RecordIndexes;
 import io.tidemark.store.posting.RetiredReader;
 import io.tidemark.store.posting.RetiredRuns;
@@ -179,6 +180,12 @@ final class IndexedLedger
   @Override
   public long givenUpBefore(long millis) {
     return 0;
+  }
+
+  /** On disk it dates its batches, so that their rows go to the record's files. */
+  @Override
+  public boolean keepsDatesInOrder() {
+    return engine instanceof RocksEngine;
   }
 
   @Override

@@ -22,7 +22,10 @@ import io.tidemark.ledger.Open;
 import io.tidemark.ledger.PaymentLookUp;
 import io.tidemark.ledger.Statements;
 import io.tidemark.ledger.Transfer;
+import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import java.io.IOException;
@@ -169,6 +172,22 @@ class IndexedStatementsTest {
   }
 
   @Test
+  void aLostIndexIsMadeAgainFromTheRecordsFiles(@TempDir Path state) throws IOException {
+    start(11, 100, RocksEngine.open(state, EngineOptions.DEFAULT));
+    trade(300);
+    ledger.index();
+    long through = ledger.indexedThrough();
+    ledger.indexes.close();
+    MoreFiles.deleteDirectoryContents(folder);
+
+    ledger.openIndex();
+    ledger.index();
+
+    assertThat(ledger.indexedThrough()).isEqualTo(through);
+    assertSame(query("a/EUR0", "0", null, null, 100), ledger.store.head());
+  }
+
+  @Test
   void theFilesOfAnotherHistoryAreNotUsed() {
     start(4, 100);
     trade(300);
@@ -269,8 +288,12 @@ class IndexedStatementsTest {
   }
 
   private void start(int seed, int postingsInRun) {
+    start(seed, postingsInRun, new MemoryEngine());
+  }
+
+  private void start(int seed, int postingsInRun, Engine engine) {
     random = new Random(seed);
-    ledger = new IndexedLedger(new MemoryEngine(), folder, postingsInRun);
+    ledger = new IndexedLedger(engine, folder, postingsInRun);
     ledger.now = ledger.now.plusMillis(seed);
     begin = ledger.now;
     List<Open.NewAccount> accounts = new ArrayList<>();
