@@ -88,9 +88,10 @@ def read_row(encoded: bytes, seqno: int | None = None) -> Json:
         original = int.from_bytes(value.read(8), "big")
         return read_row(value.read(), original) | held_at
     row = {"txid": f"{term}.{seqno or int.from_bytes(key[-10:-2], 'big')}", "table": table.decode()}
+    row["key"] = key.hex()
     if table == b"l.pa" and value.read(1) == b"\2":
         return row | read_payment(key, value)
-    return row | {"key": key.hex(), "value": value.getvalue().hex()}
+    return row | {"value": value.getvalue().hex()}
 
 
 def read_payment(key: bytes, value: io.BytesIO) -> Json:
@@ -145,6 +146,7 @@ def main() -> None:
         receipt = json.loads(arguments.receipt.read_bytes())
         rows = [verify(proof, policy) for proof in receipt["proofs"]]
         require({row["txid"] for row in rows} == {receipt["txid"]}, "it names another transaction")
+        require(len({(row["table"], row["key"]) for row in rows}) == len(rows), "a row is repeated")
     except InvalidSignature:
         sys.exit("the receipt proves nothing: a signature does not match its head")
     except (OSError, ValueError, LookupError, TypeError, AttributeError) as error:

@@ -114,7 +114,7 @@ final class Notary {
             : "Its voters have signed that it was cut after transaction %s, at %d rows."
                 .formatted(cut.lastKept(), cut.rows());
     long lost = cut == null ? 0 : Math.max(0, signed - Math.max(proved, cut.rows()));
-    return "The history %s was restored or recovered as %s. %s Of the %d rows that this notary signed, %d are proved to be kept, %d are lost, and %d are in doubt."
+    return "The history %s was restored or recovered as %s. %s Rows that this notary signed: %d. Proved to be kept: %d. Lost: %d. In doubt: %d."
         .formatted(before, now.epoch(), stated, signed, proved, lost, signed - proved - lost);
   }
 

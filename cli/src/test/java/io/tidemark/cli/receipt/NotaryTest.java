@@ -79,10 +79,7 @@ class NotaryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "25, '20 are proved to be kept, 5 are lost, and 5 are in doubt'",
-    "30, '20 are proved to be kept, 0 are lost, and 10 are in doubt'"
-  })
+  @CsvSource({"25, 'kept: 20. Lost: 5. In doubt: 5.'", "30, 'kept: 20. Lost: 0. In doubt: 10.'"})
   void aBreakCountsAsKeptOnlyTheRowsThatAreProvedWhateverCutIsStated(int statedCut, String count) {
     IntStream.range(0, 3).forEach(_ -> growAndSign(10));
     record.rows.subList(25, 30).clear();

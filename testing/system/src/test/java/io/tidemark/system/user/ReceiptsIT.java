@@ -38,6 +38,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -143,6 +144,9 @@ class ReceiptsIT {
     assertThat(shell.ok(python + " payee policy"))
         .contains("\"to\": \"south/b\", \"amount\": 2500,");
     assertRefused(python + " forged policy", "not in the signed tree");
+    var twice = new Receipt(genuine.txid(), Collections.nCopies(2, genuine.proofs().getFirst()));
+    Files.writeString(folder.resolve("twice"), twice.json());
+    assertRefused(python + " twice policy", "a row is repeated");
 
     Programs.assumeWorks("test", "-d", "/usr/share/gocode/src/golang.org/x/mod/sumdb");
     Programs.assumeInstalled("go");
@@ -195,7 +199,7 @@ class ReceiptsIT {
     shell.ok("cp -n c/certs/regulator.pem c/certs/regulator.key copy/certs/");
     try (var _ = shell.start("tidemark start copy/copy-1/node.toml")) {
       shell.eventually("tidemark receipt policy --dir copy", "cut the history after");
-      String stop = assertRefused(NOTARY + "copy --once", "1 are lost, and 0 are in doubt");
+      String stop = assertRefused(NOTARY + "copy --once", "Lost: 1. In doubt: 0.");
       String option =
           stop.substring(stop.indexOf("--accept-break")).lines().findFirst().orElseThrow();
       assertThat(shell.ok(NOTARY + "copy --once " + option)).contains("Signed the head");
