@@ -22,6 +22,9 @@ final class ElectionBacklog {
 
   private static final double LEAST_CREDIT_SHARE = 0.125;
 
+  /** Credit comes back once in a round trip, so a node beyond this needs more for the same rate. */
+  private static final double NEAR_NANOS = 20_000_000;
+
   private long waitedNanos;
   private boolean hasHadLeader;
   private boolean waitsForLeader;
@@ -37,10 +40,11 @@ final class ElectionBacklog {
    * The part of its credit that this node uses. The leader grants every node the same, so one with
    * a short backlog holds back, and the leader's time goes to the oldest writes of the cluster.
    */
-  long usable(long credit) {
+  long usable(long credit, long roundTripNanos) {
     double urgency = waitedNanos / URGENT_NANOS;
-    double share = on ? Math.clamp(urgency * urgency, LEAST_CREDIT_SHARE, 1) : 1;
-    return (long) Math.ceil(credit * share);
+    double share =
+        Math.max(urgency * urgency, LEAST_CREDIT_SHARE) * Math.max(roundTripNanos / NEAR_NANOS, 1);
+    return on && share < 1 ? (long) Math.ceil(credit * share) : credit;
   }
 
   void onNewLeader(long nowNanos) {

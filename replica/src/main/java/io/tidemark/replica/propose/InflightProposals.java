@@ -181,6 +181,11 @@ final class InflightProposals {
     return false;
   }
 
+  /** Zero until this leader has answered. */
+  long leastRoundTripNanos() {
+    return leastRoundTrip.nanos();
+  }
+
   /** How many writes the leader is known to have, and has not answered. */
   int heldByLeader() {
     int held = 0;

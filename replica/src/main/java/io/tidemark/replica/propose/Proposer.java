@@ -212,7 +212,7 @@ public final class Proposer implements WriteFlow {
       inputs.add(
           () -> {
             if (contact.hear(message)) {
-              writeQueue.setCredit(message.credit());
+              writeQueue.setCredit(message.credit(), inflight.leastRoundTripNanos());
             }
             inflight.take(message);
           });

@@ -98,8 +98,8 @@ final class WriteQueue {
     return credit > 0;
   }
 
-  void setCredit(long bytes) {
-    credit = electionBacklog.usable(bytes);
+  void setCredit(long bytes, long roundTripNanos) {
+    credit = electionBacklog.usable(bytes, roundTripNanos);
   }
 
   /** Forgets the last leader's credit, and what was learnt about the way to it. */

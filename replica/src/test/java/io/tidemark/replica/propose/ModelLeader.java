@@ -154,7 +154,7 @@ final class ModelLeader {
     contact.update(statusAt(committedSeqno), true, nowNanos);
     for (Sequenced message : takeDue(toFollower)) {
       if (contact.hear(message)) {
-        writeQueue.setCredit(message.credit());
+        writeQueue.setCredit(message.credit(), inflight.leastRoundTripNanos());
       }
       inflight.take(message);
       replies.answer();
