@@ -221,7 +221,13 @@ final class Balancer {
     int load = current.leadership().getLoad();
     if (asked != null && asked.leadershipAtNanos() > askedAtNanos) {
       int gain = gain(current.leadership(), asked.leadership());
-      if (best.contains(asked) && gain > LOAD_SLACK && random.nextDouble() * 2 * load < gain) {
+      // A node that has served nobody may not have compiled that code yet.
+      boolean mayBeCold =
+          asked.leadership().getWaitMicros() == 0 && current.leadership().getWaitMicros() > 0;
+      if (best.contains(asked)
+          && !asked.exchange().heads.holdsRequests()
+          && gain > LOAD_SLACK
+          && random.nextDouble() * (mayBeCold ? 8 : 2) * load < gain) {
         home = asked;
       }
       asked = null;

@@ -77,9 +77,14 @@ final class HeadExchange {
       showAgain();
       throw error;
     }
-    if (awaitsAnswer && history != null && !shown.isEmpty()) {
+    if (holdsRequests()) {
       throw UNANSWERED;
     }
+  }
+
+  /** Whether the node has yet to find the heads, as when it has just started. */
+  boolean holdsRequests() {
+    return awaitsAnswer && history != null && !shown.isEmpty();
   }
 
   /**

@@ -383,6 +383,18 @@ class SchedulingTest {
   }
 
   @Test
+  void clientsComeGraduallyToANodeThatHasServedNobody() {
+    var clients = hundredClients();
+    int before = near.getFirst().requests.size();
+    near.getFirst().reportLoad(60);
+    near.getFirst().reportWait(30_000);
+
+    writeInRounds(clients, 8, 250);
+
+    assertThat(near.getFirst().requests.size()).isBetween(before / 2, before - 1);
+  }
+
+  @Test
   void aBacklogOverflowsNoFartherThanTheNextRegion() {
     Node farthest = cluster.add("n5", "south", 32);
     for (Node node : near) {
