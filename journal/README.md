@@ -101,6 +101,7 @@ independent testers are given.
 | [The JVM's options](jvm-options.md) | ZGC on huge pages that the node asks for itself, and a compiler that inlines less but still speculates |
 | [Background threads in the idle class](idle-class.md) | A busy node with cores left lets every other thread take theirs at once |
 | [Sharing a region's clients by headroom](headroom.md) | A leader counts as being as busy as its sequencer |
+| [An election's backlog, again](election-backlog.md) | Logs are levelled before the vote, and the backlog is served in order of arrival |
 | [A change of leader at the peak](failover-at-the-peak.md) | Clients sit an election out, and the leader's spare capacity sets the recovery |
 | [Rights, feeds and rude clients](front-bounds.md) | Rights are read with the data, a feed is never silent, and a body is charged as it arrives |
 | [Getting to 90,000 a second](market-close.md) | A backlog must not feed itself, and a busy cluster takes writes through its followers |

@@ -1,7 +1,7 @@
 # The client's threads and sockets
 
 **Decided:** a transport runs all of its clients on one thread while that keeps up, and the client drives TLS and HTTP/2 itself.
-**Still holds:** yes. In `bench steady` the library takes 22 µs for a write, where it took 42. The median write and the median read wait 0.33 ms longer for it.
+**Still holds:** yes. In `bench steady` the library takes 22 µs for a write, where it took 42. The median write waits 0.33 ms longer for it. Reads did too, [until a client that reads stopped resting](front-beat.md#the-beat).
 **Superseded by:** nothing.
 
 ## The problem

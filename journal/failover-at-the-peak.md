@@ -1,8 +1,8 @@
 # A change of leader at the peak
 
 **Decided:** clients sit an election out, and spread its backlog over the near nodes. A follower that is far behind invites no writes. Identities go on taking turns.
-**Still holds:** yes. The aims after a silent leader, recovery in 1.5 s and no wait over 1 s, were not reached.
-**Superseded by:** nothing.
+**Still holds:** in part. The aims after a silent leader, recovery in 1.5 s and no wait over 1 s, were not reached.
+**Superseded by:** [an election's backlog, again](election-backlog.md), where clients write on through an election, and its backlog is served in order of arrival.
 
 ## The question
 

@@ -57,6 +57,17 @@ In an earlier run of that kind, no beat had a median of 6.5 ms, the second row 6
 Reads on such a node wait too: their median went from 0.7 to 1.4 ms in separate runs on three nodes. Nothing tells a read from a write before the socket is read.
 Connections that never write could wake the thread through a second `epoll` set. That was not built.
 
+**Reads were given that time back later.** While reads arrive, the thread also looks at its sockets between beats, and a client that has sent a read does not rest. Seven nodes on 20 cores, at 40,000 a second:
+
+| Variant | A read's median, ms | A write's excess, ms |
+| --- | --- | --- |
+| The beat alone | 1.89 | 7.4 |
+| One look between beats, and no rest in the client | 1.42 | 6.8 |
+| **As built** | **1.05** | **6.6** |
+| That, with a proposal at every look | 1.29 | 7.9 |
+
+In a run at 36,000, two more looks took the thread from 34.5% of a core to 38.9%. A second thread in the client, in place of its rest, gained as much and cost it 30% more time.
+
 ## The smaller changes
 
 | Three nodes | Event loops at 7,000 | Executors at 7,000 |

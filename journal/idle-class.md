@@ -1,6 +1,6 @@
 # Background threads in the idle class
 
-**Decided:** a busy node that has its machine to itself moves its drain, flushes, compactions, indexer and auditors to Linux's idle scheduling class, for as long as cores are left.
+**Decided:** a busy node that has its machine to itself moves its drain, flushes, compactions, indexer and auditors to Linux's idle scheduling class, for as long as cores are left and the drain keeps up. Its core threads run at nice -10.
 **Still holds:** yes.
 **Superseded by:** nothing.
 
@@ -30,4 +30,12 @@ The optimising compiler was in the class in those rows. After an election it the
 A thread in that class has three thousandths of the usual weight. If other processes filled every core, a safepoint could wait seconds for it, and the leader would lose its lease.
 So four times a second the node looks at the machine. It uses the class while it takes 30% of all cores, others take at most 35%, and 6% are idle.
 
+Idle cores do not mean that the drain gets one. At 190,000 a second it fell from 42,000 versions behind to over 300,000, until the window was full and leaders handed over.
+So the node also leaves the class while its window is over a fifth full.
+
 Linux lets a thread leave the class only if the process may lower its niceness to zero. The unit file allows that. Without that right the node never enters the class.
+
+## The core threads go first
+
+A new leader that also served clients ran its sequencer for 53% of the time, and kept it waiting for a core for 31%. So a busy node raises `core`, the packer and the log's writer to nice -10. They run no user code.
+In a steady run at 90,000 a second the excess was 14.1; 38 with that, and 15.5; 40 without. Its gain after an election was not timed by itself.
