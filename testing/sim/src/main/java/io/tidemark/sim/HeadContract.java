@@ -108,9 +108,26 @@ final class HeadContract implements HeadKeepers.Judge {
 
   private void checkCommit(Node node, Point commit, Head head) {
     if (precedesBreak(head, node)) {
+      // The head refutes the entry in whose place its term began. If a rival branch committed that
+      // entry before the break, the head says nothing about those that follow it.
+      long firstSeqno = branches.ancestorAt(commit, commit.id().seqno() - 1).id().seqno() + 1;
       boolean wasUndone =
-          commit.id().term() < head.id().term() && commit.id().seqno() >= head.termStart();
-      Violation.unless(!wasUndone, Rule.INVALID_IS_GONE, node, "commits", commit, "despite", head);
+          commit.id().term() < head.id().term()
+              && firstSeqno <= head.termStart()
+              && commit.id().seqno() >= head.termStart();
+      // Old disks may have elected a rival in the head's term or a later one. If the log goes on
+      // with that rival's entries, it may have committed this one, and no disk need know.
+      var terms = node.storage().log().terms();
+      long breakSeqno = terms.firstSeqnoAfter(terms.breakTerm() - 1).orElseThrow();
+      boolean rivalTookItOver = terms.termAt(breakSeqno - 1) >= head.id().term();
+      Violation.unless(
+          !wasUndone || rivalTookItOver,
+          Rule.INVALID_IS_GONE,
+          node,
+          "commits",
+          commit,
+          "despite",
+          head);
     } else {
       boolean fits = !branches.conflict(commit, Point.of(head));
       Violation.unless(fits, Rule.HEAD_CONTRADICTED, node, "commits", commit, "despite", head);
