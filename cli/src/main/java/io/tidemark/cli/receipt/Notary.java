@@ -24,7 +24,9 @@ final class Notary {
   private final UnaryOperator<ReceiptPolicy> follow;
 
   /** What the notary makes of a head. */
-  sealed interface Finding {}
+  sealed interface Finding {
+    HeadNote head();
+  }
 
   /** The head continues all that was signed. Store the memory, and only then sign. */
   record Consistent(HeadNote head, NotaryMemory memory) implements Finding {}
@@ -40,7 +42,12 @@ final class Notary {
    *
    * @param name what that person gives to accept just this break
    */
-  record Broken(String name, String explanation, Consistent ifAccepted) implements Finding {}
+  record Broken(String name, String explanation, Consistent ifAccepted) implements Finding {
+    @Override
+    public HeadNote head() {
+      return ifAccepted.head;
+    }
+  }
 
   /** The two calls are those of {@link Receipts}. */
   Notary(LongFunction<Receipts.Growth> growthFrom, UnaryOperator<ReceiptPolicy> follow) {
@@ -55,7 +62,9 @@ final class Notary {
     HeadNote head = growth.head();
     ReceiptPolicy pinned = memory.pinned();
     if (!growth.signers().epoch().equals(pinned.signers().epoch())) {
-      return breakOfHistory(memory, growth);
+      Broken broken = breakOfHistory(memory, growth);
+      String left = memory.lastHeadOf(growth.signers().epoch());
+      return left == null ? broken : returnTo(HeadNote.parse(Bytes.utf8(left)).tree(), broken);
     }
     if (growth.signers().number() < pinned.signers().number() || head.tree().size() < last.size()) {
       return new Behind(head);
@@ -104,6 +113,18 @@ final class Notary {
       }
     }
     throw TidemarkException.badRequest("the node's proofs do not even continue the empty tree");
+  }
+
+  /** No person may accept a return to an epoch unless it continues what was signed in it. */
+  private Finding returnTo(TreeHead left, Broken broken) {
+    HeadNote head = broken.head();
+    Receipts.Growth growth = growthFrom.apply(left.size());
+    if (head.tree().size() < left.size() || !growth.head().tree().equals(head.tree())) {
+      return new Behind(head);
+    }
+    return MerkleHashes.provesConsistency(left, head.tree(), growth.consistency())
+        ? broken
+        : new Forked(head);
   }
 
   private static String explain(Epoch before, SignerSet now, long signed, long proved) {

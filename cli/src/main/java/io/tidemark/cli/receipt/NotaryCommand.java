@@ -97,11 +97,14 @@ public final class NotaryCommand extends ClientCommand {
 
   private Exit turn(Desk desk) throws IOException {
     NotaryMemory memory = desk.folder.memory().orElseThrow();
-    Path forkFile = desk.folder.forkFile(memory.pinned().signers().epoch());
-    boolean hasForked = Files.exists(forkFile);
-    return switch (new Notary(desk.cluster::growthFrom, desk.cluster::follow).examine(memory)) {
+    Notary.Finding finding =
+        new Notary(desk.cluster::growthFrom, desk.cluster::follow).examine(memory);
+    Path forkFile = desk.folder.forkFile(finding.head().head().epoch());
+    if (Files.exists(forkFile)) {
+      return reportFork(forkFile);
+    }
+    return switch (finding) {
       case Notary.Broken broken -> meetBreak(desk, memory, broken);
-      case Notary.Finding _ when hasForked -> reportFork(forkFile);
       case Notary.Forked(HeadNote head) -> {
         desk.folder.keepEvidence(forkFile, memory, head);
         yield reportFork(forkFile);
@@ -124,7 +127,7 @@ public final class NotaryCommand extends ClientCommand {
   }
 
   private Exit meetBreak(Desk desk, NotaryMemory memory, Notary.Broken broken) {
-    HeadNote head = broken.ifAccepted().head();
+    HeadNote head = broken.head();
     desk.folder.keepEvidence(desk.folder.breakFile(broken.name()), memory, head);
     if (!broken.name().equals(acceptedBreak)) {
       say(

@@ -81,7 +81,11 @@ final class NotaryFolder implements AutoCloseable {
   void keepEvidence(Path file, NotaryMemory memory, HeadNote shown) {
     ReceiptFiles.writeDurably(
         file,
-        Json.write(new Evidence(memory.policy(), memory.lastHead(), shown.encode().asUtf8())));
+        Json.write(
+            new Evidence(
+                memory.policy(),
+                memory.lastHeadOf(shown.head().epoch()),
+                shown.encode().asUtf8())));
   }
 
   @Override

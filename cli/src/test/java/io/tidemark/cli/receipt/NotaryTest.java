@@ -9,6 +9,7 @@ import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.TreeHead;
+import io.tidemark.api.receipt.ProvedRow;
 import io.tidemark.api.receipt.ReceiptPolicy;
 import io.tidemark.api.receipt.SignerSet;
 import io.tidemark.client.Receipts;
@@ -91,6 +92,24 @@ class NotaryTest {
     assertThat(broken.explanation()).contains(count);
     memory = broken.ifAccepted().memory();
     growAndSign(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEpochThatWasLeftCanReturnOnlyAsItWasSigned(boolean isChanged) {
+    growAndSign(6);
+    Epoch first = record.epoch;
+    ProvedRow signed = record.rows.removeLast();
+    for (long term : List.of(1000L, 2000L)) {
+      record.epoch = new Epoch(first.history(), term);
+      memory = ((Notary.Broken) notary.examine(memory)).ifAccepted().memory();
+    }
+
+    record.epoch = first;
+    assertThat(notary.examine(memory)).isInstanceOf(Notary.Behind.class);
+    record.append(1, isChanged ? "7500" : signed.value().asUtf8());
+    assertThat(notary.examine(memory))
+        .isInstanceOf(isChanged ? Notary.Forked.class : Notary.Broken.class);
   }
 
   @Test
