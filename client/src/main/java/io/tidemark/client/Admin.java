@@ -120,7 +120,10 @@ public final class Admin {
             }));
   }
 
-  /** A node's next files of the record after a sequence number. Ask on until there are none. */
+  /**
+   * A node's next files of the record after a sequence number. It checks each against its checksum.
+   * Ask on until there are none.
+   */
   public CompletableFuture<List<RecordFileHash>> recordFilesAsync(
       String node, TxId at, long after) {
     var list = DigestRequest.newBuilder().setAt(Wire.version(at)).setMostBytes(1);

@@ -57,7 +57,8 @@ public final class CompareCommand extends ClientCommand {
 
   @Option(
       names = "--rows",
-      description = "Also read the record's files that have the same hash on every node.")
+      description =
+          "Hash every row of the record, and do not take its files by their checksums and hashes.")
   boolean readsAllRows;
 
   private record State(
@@ -74,10 +75,9 @@ public final class CompareCommand extends ClientCommand {
             ? admin.status().getReplicasList().stream().map(Replica::getName).toList()
             : nodes;
     List<Tally> tallies = names.stream().map(Tally::new).toList();
-    TxId version = at == null ? client().version(View.COMMITTED) : at;
+    List<Admin.RecordFileHash> equal = readsAllRows ? List.of() : equalFiles(admin, tallies);
+    TxId version = nextVersion();
     Stopwatch versionAge = Stopwatch.createStarted();
-    List<Admin.RecordFileHash> equal =
-        readsAllRows ? List.of() : equalFiles(admin, tallies, version);
     Bytes from =
         comparePart(admin, tallies, version, equal, Bytes.wrap(HexFormat.of().parseHex(after)));
     while (from != null) {
@@ -88,7 +88,7 @@ public final class CompareCommand extends ClientCommand {
                 .formatted(
                     tallies.stream().mapToLong(tally -> tally.keys).max().orElse(0),
                     HexFormat.of().formatHex(from.array())));
-        version = at == null ? client().version(View.COMMITTED) : at;
+        version = nextVersion();
       }
       from = comparePart(admin, tallies, version, equal, from);
     }
@@ -104,12 +104,22 @@ public final class CompareCommand extends ClientCommand {
     return agree ? Exit.OK : Exit.FAILED;
   }
 
+  private TxId nextVersion() throws IOException {
+    return at == null ? client().version(View.COMMITTED) : at;
+  }
+
   /** The files of the record that every node which answers has, oldest first. */
-  private static List<Admin.RecordFileHash> equalFiles(
-      Admin admin, List<Tally> tallies, TxId version) {
+  private List<Admin.RecordFileHash> equalFiles(Admin admin, List<Tally> tallies)
+      throws IOException {
     List<Admin.RecordFileHash> equal = new ArrayList<>();
-    for (long after = 0; ; ) {
-      long from = after;
+    Stopwatch silence = Stopwatch.createStarted();
+    for (long seqno = 0; ; ) {
+      if (silence.elapsed().compareTo(EACH_VERSION) > 0) {
+        silence.reset().start();
+        remark("%,d files of the record checked".formatted(equal.size()));
+      }
+      long from = seqno;
+      TxId version = nextVersion();
       var asked =
           tallies.stream()
               .filter(tally -> tally.error == null)
@@ -125,7 +135,7 @@ public final class CompareCommand extends ClientCommand {
       Set<Admin.RecordFileHash> shared = new LinkedHashSet<>(pages.getFirst());
       pages.forEach(page -> shared.retainAll(Set.copyOf(page)));
       equal.addAll(shared);
-      after = pages.stream().mapToLong(page -> page.getLast().through()).min().orElseThrow();
+      seqno = pages.stream().mapToLong(page -> page.getLast().through()).min().orElseThrow();
     }
   }
 
@@ -198,7 +208,7 @@ public final class CompareCommand extends ClientCommand {
     String files =
         comparison.recordFiles() == 0
             ? ""
-            : "Not counted are %,d files of the record, which agree by their hashes.%n"
+            : "Files of the record that agree by their hashes, and are not counted: %,d.%n"
                 .formatted(comparison.recordFiles());
     return "%s%n%s%d of %d replicas answered for %s. %s"
         .formatted(

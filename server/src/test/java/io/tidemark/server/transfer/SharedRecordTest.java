@@ -2,27 +2,27 @@ package io.tidemark.server.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.log.LogPosition;
+import io.tidemark.store.data.Family;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineOptions;
-import io.tidemark.store.data.Family;
-import java.nio.file.Files;
-import io.tidemark.store.data.Horizon;
-import java.io.IOException;
-import io.tidemark.api.Json;
-import java.util.List;
-import io.tidemark.log.LogPosition;
-import java.util.stream.LongStream;
-import java.nio.file.Path;
 import io.tidemark.store.engine.RecordFileId;
-import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.store.engine.rocks.RocksEngine;
-import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.StateFile;
-import com.google.common.collect.Streams;
-import org.junit.jupiter.api.io.TempDir;
+import io.tidemark.store.engine.rocks.RocksEngine;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import io.tidemark.store.data.TxBatch;
-import io.tidemark.api.Bytes;
+import org.junit.jupiter.api.io.TempDir;
 
 /** A node that fetches a peer's state keeps the files of the record that it has itself. */
 class SharedRecordTest {
@@ -42,7 +42,8 @@ class SharedRecordTest {
       var _ = peer.checkpoint(temp.resolve("checkpoint"));
     }
     List<StateFile> offered = RocksEngine.filesOf(temp.resolve("checkpoint"));
-    List<StateFile> record = offered.stream().filter(file -> RecordFileId.parse(file.name()).isPresent()).toList();
+    List<StateFile> record =
+        offered.stream().filter(file -> RecordFileId.parse(file.name()).isPresent()).toList();
     Path damaged = folders.state().resolve(record.get(1).name());
     byte[] bytes = Files.readAllBytes(damaged);
     bytes[10] ^= 1;
@@ -60,7 +61,8 @@ class SharedRecordTest {
   private static TxBatch oneFile(long seqno) {
     var writer = new BatchWriter();
     writer.beginDated(1, seqno, 1, false);
-    writer.insert(new Space(Family.RECORD, "r").key(RecordKey.of(Bytes.EMPTY, seqno, 0)), new byte[9]);
+    writer.insert(
+        new Space(Family.RECORD, "r").key(RecordKey.of(Bytes.EMPTY, seqno, 0)), new byte[9]);
     writer.write(Space.of(Horizon.TABLE).key(Horizon.KEY), Json.write(Horizon.FIRST).array());
     writer.endTransaction();
     return writer.seal();

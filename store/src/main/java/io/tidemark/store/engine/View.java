@@ -67,6 +67,9 @@ public interface View extends AutoCloseable {
     return List.of();
   }
 
+  /** Reads one of the {@link #recordFiles}, and throws {@code DAMAGED} unless it is sound. */
+  default void verify(RecordFileId file) {}
+
   /** All rows of a section, for a caller that reads them to the end and will not be back. */
   default Cursor scanOnce(StateSection section) {
     return section.family() == Family.RECORD

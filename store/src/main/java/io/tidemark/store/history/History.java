@@ -7,6 +7,7 @@ import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.View;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * one that is no longer kept is refused with {@code TOO_OLD}, which names the oldest available.
  */
 public final class History {
+  private static final long CHECKED_BYTES = 128 << 20;
+
   private static final String WORK_FOR = "work for ";
   private static final String PEER = "peer ";
 
@@ -162,10 +165,22 @@ public final class History {
     }
   }
 
-  /** The first of a version's whole files of the record that follow a sequence number. */
+  /**
+   * The first of a version's whole files of the record that follow a sequence number. It checks
+   * each against its checksum, and so gives only as many as take about a second.
+   */
   public List<RecordFileId> recordFiles(TxId version, long after, int most) {
     try (View view = engine.viewAt(version)) {
-      return view.recordFiles().stream().filter(file -> file.after() >= after).limit(most).toList();
+      List<RecordFileId> sound = new ArrayList<>();
+      long bytes = 0;
+      for (RecordFileId file : view.recordFiles()) {
+        if (file.after() >= after && sound.size() < most && bytes < CHECKED_BYTES) {
+          view.verify(file);
+          sound.add(file);
+          bytes += file.rowBytes();
+        }
+      }
+      return sound;
     }
   }
 

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 /** Requests about the committed past: a key's history, pins and digests. */
 final class Audits {
   private static final int MOST_RECORD_SPANS = 10_000;
+  private static final int MOST_LISTED_FILES = 500;
 
   private final ReplicaService replica;
   private final Sources sources;
@@ -112,7 +113,7 @@ final class Audits {
           Optional.ofNullable(part.last()).map(Wire::bytes).ifPresent(reply::setLastKey);
           if (request.hasRecordFilesAfter()) {
             for (RecordFileId file :
-                history.recordFiles(at.join(), request.getRecordFilesAfter(), MOST_RECORD_SPANS)) {
+                history.recordFiles(at.join(), request.getRecordFilesAfter(), MOST_LISTED_FILES)) {
               reply
                   .addRecordFilesBuilder()
                   .setAfter(file.after())

@@ -55,7 +55,7 @@ class DamagedRecordIT {
       byte[] damaged = sound.clone();
       damaged[20] ^= 1;
       Files.write(copies.getLast(), damaged);
-      shell.eventually(COMPARE_ROWS, "3 of 3");
+      shell.eventually("tidemark compare --dir c", "3 of 3");
       assertThat(cluster.process(names.getLast()).log())
           .content()
           .containsPattern("has replaced \\S+ from its peers");

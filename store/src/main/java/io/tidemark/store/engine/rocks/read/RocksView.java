@@ -111,6 +111,11 @@ public final class RocksView implements View {
   }
 
   @Override
+  public void verify(RecordFileId file) {
+    state.recordFiles().verify(file);
+  }
+
+  @Override
   public Cursor scanOnce(StateSection section) {
     if (section.family() == Family.RECORD) {
       return appended(section.range(), section.after(), section.through()).inLargestSlices();

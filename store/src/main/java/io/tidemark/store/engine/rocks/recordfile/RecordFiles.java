@@ -265,6 +265,27 @@ public final class RecordFiles {
     }
   }
 
+  /** Reads a file through, and throws {@code DAMAGED} unless it is sound or has retired. */
+  public void verify(RecordFileId id) {
+    for (RecordFile file : touching(id.after(), id.through())) {
+      try {
+        switch (file) {
+          case GrowingFile growing -> growing.verify();
+          case FinishedFile _ -> RecordRebuild.requireSound(folder.resolve(file.name()));
+        }
+      } catch (EngineException e) {
+        if (closed) {
+          throw Refusals.closed();
+        }
+        if (all.contains(file)) {
+          var _ = noteDamage(e);
+          throw e;
+        }
+        verify(id); // It has been renamed or retired meanwhile.
+      }
+    }
+  }
+
   /** What is wrong with the oldest damaged file. */
   public Optional<EngineException> damage() {
     return damageByNumber.values().stream().findFirst();

@@ -21,6 +21,7 @@ public final class GrowingIndex implements FileIndex {
     public final byte[] marked;
     private int[] rows = new int[4];
     private int count;
+    private int bytes;
 
     private Owner(byte[] marked) {
       this.marked = marked;
@@ -51,11 +52,11 @@ public final class GrowingIndex implements FileIndex {
     }
   }
 
-  /** The owners in key order, and how many rows lay before each when they were counted. */
+  /** The owners in key order, and how many bytes of rows lay before each when they were counted. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Sorted(List<Owner> owners, int[] rowsBefore) {
-    int rows() {
-      return rowsBefore[owners.size()];
+  private record Sorted(List<Owner> owners, int[] bytesBefore) {
+    int bytes() {
+      return bytesBefore[owners.size()];
     }
 
     int firstReaching(byte[] edge) {
@@ -135,14 +136,14 @@ public final class GrowingIndex implements FileIndex {
   public double shareBelow(byte[] edge) {
     Sorted all = sorted();
     int at = all.firstReaching(edge);
-    int below = all.rowsBefore[at];
+    int below = all.bytesBefore[at];
     if (at < all.owners.size()) {
       Owner owner = all.owners.get(at);
-      int own =
-          rowsOf(owner).firstFrom(WantedRows.stampAt(edge, owner.marked, owner.marked.length));
-      below = Math.min(below + own, all.rowsBefore[at + 1]);
+      RowList rows = rowsOf(owner);
+      long own = rows.firstFrom(WantedRows.stampAt(edge, owner.marked, owner.marked.length));
+      below += (int) (own * (all.bytesBefore[at + 1] - below) / rows.count());
     }
-    return (double) below / Math.max(1, all.rows());
+    return (double) below / Math.max(1, all.bytes());
   }
 
   /** In the scan's order. A scan of one owner needs no sorting. */
@@ -168,18 +169,18 @@ public final class GrowingIndex implements FileIndex {
       synchronized (this) {
         group();
         if (owners.size() == sorted.owners.size()
-            && grouped.count() <= sorted.rows() + sorted.rows() / 4) {
+            && grouped.offsets()[grouped.count()] <= sorted.bytes() + sorted.bytes() / 4) {
           return sorted;
         }
         all = new ArrayList<>(sorted.owners);
         all.addAll(owners.subList(all.size(), owners.size()));
       }
       all.sort((one, other) -> Arrays.compareUnsigned(one.marked, other.marked));
-      int[] rowsBefore = new int[all.size() + 1];
+      int[] bytesBefore = new int[all.size() + 1];
       for (int i = 0; i < all.size(); i++) {
-        rowsBefore[i + 1] = rowsBefore[i] + all.get(i).count; // An old count is good enough.
+        bytesBefore[i + 1] = bytesBefore[i] + all.get(i).bytes; // An old count is good enough.
       }
-      sorted = new Sorted(all, rowsBefore);
+      sorted = new Sorted(all, bytesBefore);
       return sorted;
     }
   }
@@ -198,6 +199,7 @@ public final class GrowingIndex implements FileIndex {
         owner.rows = Arrays.copyOf(owner.rows, 2 * owner.count);
       }
       owner.rows[owner.count++] = row;
+      owner.bytes += all.offsets()[row + 1] - all.offsets()[row];
     }
     grouped = all;
   }
