@@ -19,6 +19,7 @@ independent testers are given.
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
 | [Planned reboots](planned-reboots.md) | A voter that is stopped during an outage names the peers that can confirm its next start |
 | [The log decides who counts](members-in-the-log.md) | Members are a log entry with generations, and what that does to the roll call |
+| [Moving the work](moving-the-work.md) | An operator's preference steers hand-overs, and a failover is made of steps that already exist |
 | [Lost disks](lost-disks.md) | A cluster whose disks are mostly lost waits, and is founded only once |
 | [The logbook](logbook.md) | A machine remembers what its data folder held, and so notices an old one after a reboot |
 | [Floors](floors.md) | No log that lacks a proved commit leads, and one that contradicts it stops the cluster |
@@ -56,6 +57,8 @@ independent testers are given.
 | [A team's trial](team-trial.md) | What an application and its audit found with only the release, and why a queue's head is kept between drains |
 | [Exports and drops](export-and-drop.md) | Both are made of ordinary reads and transactions |
 | [Versions of applications](application-versions.md) | The active jar is a row in the log, and indexes are checked or built by ordinary transactions before it changes |
+| [Jars and addresses](jars-and-addresses.md) | Both are ordinary rows, so a restore brings its code and a change of members needs no files |
+| [Generated clients](generated-clients.md) | What only running a generated client showed, and where quoted amounts are unquoted |
 | [The request floor](request-floor.md) | A resend is refused by what has been swept, not by the setting |
 | [Finishing an upgrade from 0.1.0](finishing-an-upgrade.md) | What cannot be told from an old request is refused until an administrator's declaration |
 | [What stops an import](import-doubts.md) | Whatever could bear on a balance is named, and is passed over only on request or with a control total |
@@ -69,6 +72,7 @@ independent testers are given.
 | [Parsing once](parsing-once.md) | One scan of the arguments gives the fingerprint and the record, and Jackson gets all that is unusual |
 | [What every replica spends](replica-cost.md) | The store's roofline; chains by hash, a sort by differing bits, and what gained nothing |
 | [The ledger's keys](ledger-layout.md) | A transfer is four adds and a put, and reads nothing |
+| [Governing payments](governing-payments.md) | Rights go by the application that calls the ledger, and an attempted call is a savepoint that reads its counters |
 | [The operator's day](operators-day.md) | Credit, freezes and cycles add no read to a transfer |
 | [Lapsing holds, statements and `top`](holds-statements-top.md) | A sweep, balances counted back from the present, and counts in the status |
 | [A whole day](whole-day.md) | A trial from the release alone: a default needed the admin, and statements could lack entries |

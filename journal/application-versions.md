@@ -1,7 +1,7 @@
 # Versions of applications: the log decides
 
 **Decided:** an application's active version is a settings row. Indexes are checked or built by ordinary transactions before the row changes.
-**Still holds:** yes.
+**Still holds:** yes, but the jars are now [in the state](jars-and-addresses.md) too.
 **Superseded by:** nothing.
 
 ## The problem

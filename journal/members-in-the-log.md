@@ -1,7 +1,7 @@
 # The log decides who counts
 
 **Decided:** the members are a log entry, each with a generation; they change by one voter at a time, and a node is staged before it votes.
-**Still holds:** yes.
+**Still holds:** yes, but addresses now also [come from the state](jars-and-addresses.md).
 **Superseded by:** nothing.
 
 ## The problem

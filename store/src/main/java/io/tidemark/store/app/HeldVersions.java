@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The versions that one node has, by application. Nodes tell each other these, and never the code.
+ * The versions that one node has, by application. Nodes tell each other these.
  *
  * @param listed those that its configuration names
  * @param held all that it can run: the listed ones, and those that it was started with before
