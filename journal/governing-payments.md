@@ -49,4 +49,26 @@ Release 0.2.0 would ignore a policy, and could not read a controlled hold. So bo
 
 ## Cost
 
-COST
+While there is no policy and no cut-off, a payment looks into one more table of settings. `ExecutorBench` ran both variants side by side, three times, with 100,000 accounts. These are microseconds of its stage `run`:
+
+| | Without | With |
+| --- | --- | --- |
+| The first version against its parent commit, on ten quiet cores | 9.03, 9.03, 8.30 | 8.68, 8.90, 8.44 |
+| The last version against itself without the look-up, on overloaded cores | 11.01, 11.99, 11.48 | 11.32, 12.05, 11.75 |
+
+In the second row the stage `sequence`, which has the same code in both, was slower by a like share. So the cost is below what these runs can show, which is about 2%.
+The first version made about 40 bytes more garbage. A table of settings counted as empty only after 32 different keys had been missed, and this one has a single key. One miss is now enough. The last runs are too noisy to confirm that gain.
+
+One run of a call in a loop, with all in memory, took this much processor time on the overloaded cores:
+
+| Call | Microseconds, three rounds |
+| --- | --- |
+| A transfer | 2.7, 3.5, 3.4 |
+| With a cut-off ahead | 3.3, 3.8, 4.1 |
+| With a policy that looks into a list | 3.3, 4.0, 3.8 |
+| Through `tx.call` | 3.2, 4.0, 3.0 |
+| Through `tx.attempt` | 4.6, 5.1, 5.2 |
+| A hold; with a controller | 4.6, 5.9, 5.5; 4.8, 5.1, 4.8 |
+| A page of liquidity, for 100 banks with no holds | 337, 308, 249 |
+
+No policy was timed on a running cluster.

@@ -1,5 +1,6 @@
 package io.tidemark.cli.ledger;
 
+import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
@@ -76,7 +77,9 @@ final class LagCommand extends ClientCommand {
 
   private Map<String, List<EventReader>> readersByBank() throws IOException {
     Map<String, List<EventReader>> byBank = new TreeMap<>();
-    if (all) {
+    if (all && principal().role() == Role.MEMBER) {
+      byBank.put(identityName(), new ArrayList<>()); // The nodes show it no other bank.
+    } else if (all) {
       client()
           .query(Ledger.BANKS, Map.of(), View.COMMITTED)
           .result(Queries.BankList.class)

@@ -9,6 +9,7 @@ import io.tidemark.admin.UnreportedActs;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -113,11 +114,16 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   /** The name in the certificate with which the verb connects. */
   protected final String identityName() throws IOException {
+    return principal().name();
+  }
+
+  /** The name and role in that certificate. */
+  protected final Principal principal() throws IOException {
     Path certificate =
         connection.direct != null
             ? connection.direct.cert
             : Path.of(connection.keyFiles(connection.folder.cluster()).cert());
-    return Identity.read(certificate).principal().name();
+    return Identity.read(certificate).principal();
   }
 
   /** The names of the clients that have a certificate in the cluster's folder, if there is one. */

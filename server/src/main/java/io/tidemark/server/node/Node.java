@@ -210,10 +210,10 @@ public final class Node implements AutoCloseable {
       reopen(opening);
     }
     reload();
+    addresses.save();
     if (assembly != null && assembly.reconfigure(withKnownAddresses())) {
       LOG.info("Took up the new list of members and addresses");
     }
-    addresses.save();
     return RELOAD_NANOS;
   }
 

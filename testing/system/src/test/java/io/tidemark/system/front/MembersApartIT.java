@@ -12,6 +12,7 @@ import io.grpc.CallOptions;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.stub.ClientCalls;
+import io.tidemark.admin.Await;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
@@ -86,6 +87,14 @@ class MembersApartIT {
           "PUT /v1/kv/l.av/beta/a,EUR 12345678",
           "POST /v1/call/sys.drop {\"table\": \"apart\"}",
           "POST /v1/query/sys.dropping {\"table\": \"apart\"}",
+          "POST /v1/call/sys.put_jar_piece {\"piece\": \"AA==\"}",
+          "POST /v1/call/sys.remove_application {\"application\": \"shop\"}",
+          "POST /v1/call/sys.list_node {\"name\": \"west-1\", \"generation\": 0}",
+          "POST /v1/call/sys.lead_from {}",
+          "POST /v1/call/sys.drain {\"node\": \"west-1\", \"drained\": true}",
+          "POST /v1/call/ledger.policy {}",
+          "POST /v1/call/ledger.cutoff {}",
+          "POST /v1/query/ledger.liquidity {}",
           "POST /v1/transfer-leader",
           "POST /v1/recover?accept_risk=true",
           "POST /v1/revoke?name=alpha");
@@ -93,6 +102,12 @@ class MembersApartIT {
   private static final List<String> ANYONES_HTTPS =
       List.of(
           "GET /v1/head",
+          "GET /v1/receipts/1.1",
+          "GET /v1/receipt-policy",
+          "GET /v1/tree",
+          "POST /v1/notarise note",
+          "GET /v1/feed/page",
+          "GET /v1/ledger/events/page",
           "GET /v1/status",
           "GET /v1/tables",
           "GET /v1/tx/1.1",
@@ -128,6 +143,10 @@ class MembersApartIT {
           "tx { txid { term: 1 seqno: 1 } }",
           "pin {}",
           "head {}",
+          "receipt { txid { term: 1 seqno: 1 } }",
+          "receipt_policy {}",
+          "tree {}",
+          "notarise { note: 'note' }",
           "tables {}",
           "look_up { request_id: 'own' }",
           "status {}");
@@ -187,6 +206,25 @@ class MembersApartIT {
         assertThatThrownBy(() -> grpc.stub().backup(BackupRequest.getDefaultInstance()).next())
             .hasMessageContaining("PERMISSION_DENIED");
       }
+    }
+  }
+
+  @Test
+  void onlyAPaymentsPartiesGetItsReceipt() throws Exception {
+    Https alpha = rig.https(rig.leader(), rig.member("alpha"));
+    TxId paid = TxId.parse(alpha.post("/v1/call/ledger.transfer", PAYMENT).ok().text("txid"));
+    Request asking =
+        parse("receipt { txid { term: %d seqno: %d } }".formatted(paid.term(), paid.seqno()));
+
+    for (String node : nodes) {
+      Https payee = rig.https(node, rig.member("gamma"));
+      Await.until(
+          "a receipt",
+          Duration.ofMinutes(1),
+          () -> payee.get("/v1/receipts/" + paid).code() == 200);
+      Credential beta = rig.member("beta");
+      assertThat(rig.https(node, beta).get("/v1/receipts/" + paid).code()).isEqualTo(404);
+      assertThat(rig.grpc(node, beta).ask(asking).getFailure().getCode()).isEqualTo("NOT_FOUND");
     }
   }
 

@@ -10,7 +10,9 @@ import io.tidemark.admin.Nodes;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
+import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.placement.AddressBook;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,6 +55,7 @@ class ReplacedMachineIT {
     shell.eventually("tidemark transfer-leader --dir old a-1", "a-1 leads");
     kill("old/a-3");
     shell.ok("tidemark replace --dir new a-3 127.0.0.1:" + (port + 9));
+    takeBackTheNewAddress(port + 6, port + 9);
 
     // So soon after, the replacement is only in their logs. And a-2 never learns the new address.
     kill("old/a-2", "old/a-1");
@@ -87,6 +90,25 @@ class ReplacedMachineIT {
     assertThatClientsLeaveTheOldMachine(before);
     kill("old/a-2");
     shell.eventually("tidemark put --dir new notes k second", "Committed");
+  }
+
+  /**
+   * The nodes learn the new address from the cluster, and then no longer dial the old machine. It
+   * must not count even if they do, as after a {@code replace} that ended before it told them.
+   */
+  private void takeBackTheNewAddress(int oldPort, int newPort) throws IOException {
+    Inventory before = Inventory.read(folder.resolve("old"));
+    try (var nodes = new Nodes(() -> before)) {
+      Await.until("a-2 to learn the new address", PATIENCE, () -> a2Knows(newPort, nodes));
+      var lost = ConfigFile.read(folder.resolve("old/a-3/node.toml")).self();
+      assertThat(nodes.announce(AddressBook.Listing.of(lost))).isTrue();
+      Await.until("a-2 to go back to the old one", PATIENCE, () -> a2Knows(oldPort, nodes));
+    }
+  }
+
+  private static boolean a2Knows(int port, Nodes nodes) {
+    return nodes.awaitStatus("a-2").getReplicasList().stream()
+        .anyMatch(each -> each.getUrl().endsWith(":" + port));
   }
 
   /** Only a-1 reaches the new machine, so it takes the lead again if an election has moved it. */
