@@ -86,7 +86,8 @@ class InterruptedDrainTest {
         writer.write(Rig.key(Rig.BALANCES, "never" + i), new byte[] {1});
       }
       writer.endTransaction();
-      var failing = List.of(writer.seal(), new TxBatch(1, 3, 1, new byte[] {9, 0, 0}));
+      byte[] cutShortInAWrite = {2, 0, 1};
+      var failing = List.of(writer.seal(), new TxBatch(1, 3, 1, cutShortInAWrite));
       assertThatThrownBy(() -> rig.engine.apply(failing)).isInstanceOf(FormatException.class);
 
       TxId second = rig.put(Rig.BALANCES, "other", "second");
