@@ -2,7 +2,7 @@
 
 **Decided:** the indexer looks no key up, and catches up from the log. The drain and the flush each have a second thread. Compaction is thrifty in a rush.
 **Still holds:** yes. The aim was 6 µs a transaction, and 4 less than 0.2.0. **Both were missed:** it takes about 7, which is level with 0.2.0, though that had no index.
-**Superseded by:** nothing.
+**Superseded by:** [one row for each key](one-row-for-each-key.md), for the drain and the flush.
 
 ## The problem
 

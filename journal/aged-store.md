@@ -2,7 +2,7 @@
 
 **Decided:** scans search the list of segments by halves, and filters tell which groups of segments lack an owner. On a short disk, undated request IDs are merged by slices of keys.
 **Still holds:** yes. An owner's rows no longer cost in proportion to the store's age. Undated request IDs still grow dearer, but not without bound.
-**Superseded by:** nothing.
+**Superseded by:** [a filter on disk](undated-filter.md), for new undated IDs.
 
 ## One owner's rows
 

@@ -2,7 +2,7 @@
 
 **Decided:** the drain groups writes by hash and leaves them unsorted. Each row carries its own history, and the flush sorts once for both.
 **Still holds:** yes. It gained far less than was hoped: 0.5 to 1 µs for each transaction in a replay, where 4 were wanted. Real nodes spend no less on this work than those of 0.2.0.
-**Superseded by:** nothing.
+**Superseded by:** [one row for each key](one-row-for-each-key.md), which groups a whole buffer and keeps the one sort.
 
 ## The problem
 
