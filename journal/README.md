@@ -34,7 +34,7 @@ independent testers are given.
 | [Deleted rows](deleted-rows.md) | Scans jump the gaps that they have crossed, and the engine makes the compactions that RocksDB would not |
 | [The engine's shortcuts](engine-shortcuts.md) | Each was measured by itself; merges use offset-value codes, and files carry checksums |
 | [Sorted layers](sorted-layers.md) | Drained rows stay in layers in memory, and a flush writes them straight into table files |
-| [One row for each key](one-row-for-each-key.md) | One hash table for each write buffer, and table files from Java; why that gained a quarter and not a half |
+| [One row for each key](one-row-for-each-key.md) | One hash table for each write buffer, and table files from Java; why that gained far less than half |
 | [A filter on disk for undated request IDs](undated-filter.md) | One read for a new ID at any age, and why the file is not mapped |
 | [The work after the log](after-the-log.md) | A cheaper indexer, second threads and thrift in a rush; why the drain and the flush got no cheaper |
 | [One sort for each flush](one-sort.md) | The drain groups writes by hash, and the flush sorts rows and history together; why that gained little |

@@ -47,8 +47,7 @@ The cache alone was then filled once at the 8,362 MiB that a 32 GiB machine give
 | Memory taken, MiB | 517 | 8,362 | 8,362 | 8,362 |
 | Counters missing | None seen | None seen | 0.12% | 1.07% |
 
-The benchmark's account names have nine characters after the bank. Each further character costs a byte. **No node or cluster was run at that size,** and the
-time that its survey takes was not measured; filling the cache alone took 162 s.
+The benchmark's account names have nine characters after the bank. Each further character costs a byte. **No node or cluster was run at that size,** but [one store](#at-100-million-accounts) later was. Filling the cache alone took 162 s.
 
 ### Against 0.2.0, at a thirtieth of the design size
 
@@ -62,6 +61,19 @@ time that its survey takes was not measured; filling the cache alone took 162 s.
 | New, on small data | 100,000 | 768 | 15.0 |
 
 The last row shows the noise. So the 25 to 45 µs are gone at that ratio. A read that waits for a real disk was not timed.
+
+### At 100 million accounts
+
+`bench size --accounts 100000000 --memory-mb 14336 --skew 0 --rate 10000 --seconds 900 --executors 1` ran once on busy cores, with [one row for each key](one-row-for-each-key.md). That is a 32 GiB machine's engine, and every balance of the design size but no details.
+It is one store and no node, and its files were 1 GB, in the page cache. Its audits balanced, and it took 12.3 GB outside the heap.
+
+| Time since the start | Executor, µs for a transfer |
+| --- | --- |
+| The first two minutes | 43 to 54 |
+| The fourth minute | 31 to 33 |
+| From five minutes on, when the survey had ended | **12 to 13** |
+
+So the design size costs an executor no more than small data does, but only five minutes after a start. Compaction took **7.6 µs** for a transfer, since uniform writes at a low rate are its worst case, and had reached no steady state.
 
 ### What it costs on small data
 

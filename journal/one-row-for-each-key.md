@@ -1,7 +1,7 @@
 # One row for each key
 
 **Decided:** a write buffer is one hash table, whose row for a key holds every state since the last flush. Caches and history are written from those rows, once for each flush. Table files are written from Java.
-**Still holds:** yes. The aim was 2 µs a transaction for all that is not the record, from 4.5. **That was missed:** it takes about 3.5.
+**Still holds:** yes. The aim was 2 µs a transaction for all that is not the record, from 4.5. **That was missed:** real nodes gained 0.4 to 1 µs in the drain and the flush, and some compaction.
 **Superseded by:** nothing.
 
 ## The problem
@@ -34,7 +34,7 @@ Figures are µs of drain, flush and RocksDB's own flush, for a transaction.
 
 | Change | Before | After | Cores |
 | --- | --- | --- | --- |
-| One row for each key, and the caches written at the flush | 5.0 | 5.0 | Quiet |
+| One row for each key, and the caches written at the flush | 4.99 | 5.01 | Quiet |
 | Table files and history from Java, with LZ4 in Java | 4.97 | 5.21 | Busy |
 | Tighter prefetch loops, one reading of the keys for a sort, and copies by words | 5.21 | 4.63 | Busy |
 | The last two together, with the native LZ4 in RocksDB's library | 5.01 | 4.24 | Quiet |
@@ -42,7 +42,21 @@ Figures are µs of drain, flush and RocksDB's own flush, for a transaction.
 
 The old engine's drain is taken from its profile in the first row, and estimated in the last, because the counter of one of its threads was lost.
 
-REAL
+**Real nodes** ran `bench steady --voters 1 --rate 25000 --accounts 100000 --warm-up 35 --seconds 40` on a separate 32-core machine, each with its driver on eight cores.
+The first four builds ran side by side, in turn with the last three, three times. These figures include the record and its index. The host withheld much time in the very first run.
+
+| Build | Drain and flush | Compaction | Indexer | All, with upkeep |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 9.50; 8.51; 8.97 | 0.54; 0.84; 0.85 | None | 10.10; 9.41; 9.89 |
+| Before, `66098e04` | 7.59; 6.86; 7.37 | 1.38; 0.62; 0.84 | 1.85; 1.72; 1.68 | 10.88; 9.25; 9.96 |
+| Decoding, `eaa91021` | 7.50; 7.16; 7.27 | 0.56; 1.12; 0.96 | 1.72; 1.69; 1.65 | 9.84; 10.03; 9.95 |
+| Rows and tables, `09fda0c4` | 6.56; 6.48; 6.56 | 1.13; 1.17; 0.69 | 1.85; 1.78; 1.64 | 9.61; 9.50; 8.95 |
+| Other work, `3e7c2e31` | 5.98; 5.19; 5.71 | 0.98; 0.54; 1.11 | 1.61; 1.47; 1.68 | 8.64; 7.25; 8.55 |
+| No needless deletes, `3bf0402f` | 6.33; 5.43; 6.13 | 1.29; 0.86; 0.62 | 1.71; 1.51; 1.78 | 9.39; 7.80; 8.58 |
+| Late dated IDs apart, `545647d0` | 6.00; 5.05; 6.37 | 0.18; 0.18; 0.71 | 1.61; 1.42; 1.76 | **7.85; 6.70; 8.89** |
+
+So a replica spends 1 to 2.7 µs less than one of 0.2.0, where 4 were wanted. So short a run puts some of the last row's compaction off.
+The last row but one is **worse** than the row before it. That commit also appended the record in parts of 256 KiB, to keep them in the processor's cache. Parts are now small only under a backlog, which was not timed again.
 
 **Decoding** was timed alone, as the least of twenty rounds. Making a request's key and row in place, and decoding a counter's prior only on demand, took it from 441 to 379 ns.
 Copying names as two words, in a method that is short enough to be inlined, and skipping a prior in one step, took it from 385 to 306. A follower decodes twice, so it gains that twice.

@@ -25,12 +25,21 @@ It knows RocksDB's files by name, size and checksum. I first meant to go by thei
 
 A wrong "absent" pays twice. So each line of 64 bytes has a checksum that also covers its place and its file, and the state holds the file's seed. Taking either check out fails a test.
 
-**The file is read, and not mapped.** A read from the page cache took nearly 3 µs on the test machine, where a mapped one should take a tenth of that. But at the design size most reads go to the disk.
+**The file is read, and not mapped.** A read from the page cache took 2 to 3 µs on the test machine, where a mapped one should take a tenth of that. But at the design size most reads go to the disk.
 A Java thread that waits in a page fault holds up every pause of the JVM, so a stalled disk would freeze consensus too.
 
 ## The result
 
-AGE
+`bench age` ran three times with its defaults at `d66addb5`, on eight cores of a 32-core virtual machine whose other cores were busy. Times are µs on the first day and on the thirtieth. The old figures are from [an earlier run](aged-store.md) on another machine.
+
+| | Before | Now |
+| --- | --- | --- |
+| A new ID | 0.31 to 6.8 | 0.62 to 2.2; 0.53 to 3.0; 0.38 to 2.2 |
+| An ID of the first day | 11 to 159 | 15 to 57; 20 to 62; 16 to 72 |
+| `worst_cost_ratio` | 22 | **6.2; 5.6; 5.7** |
+
+The first of those ratios is that of a quiet owner's rows, and the others are the new ID's. Nothing here should make an old ID cheaper, so that is probably the other machine's disk.
+The first day may have become a little dearer, since only half of the filter's memory is in use at a time.
 
 With `--segments-per-day 10 --payments-per-segment 24000`, the first day has outgrown memory too, as a real first day does after a few hours. In one run on quiet cores a new ID then took 2.45 µs on the first day and 2.84 on the last, and an old one 18 and 37.
 

@@ -9,12 +9,16 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 
 /**
- * Passes the record's rows from the drain to their files, in parts that are still in the
- * processor's cache. Under a backlog a second thread appends each part while the drain decodes the
- * next.
+ * Passes the record's rows from the drain to their files. Under a backlog a second thread appends
+ * each part of them while the drain decodes the next.
  */
 final class RecordFeed implements AutoCloseable {
-  private static final int PART_BYTES = 256 << 10;
+  /**
+   * Each part costs a write to the file, so they are small only where that lets two threads work.
+   */
+  private static final int PART_BYTES = 4 << 20;
+
+  private static final int HELPERS_PART_BYTES = 512 << 10;
   private static final Future<?> IDLE = CompletableFuture.completedFuture(true);
 
   private final ExecutorService helper = EngineThreads.named("drain-record-", 1);
@@ -36,7 +40,7 @@ final class RecordFeed implements AutoCloseable {
 
   /** Call it after each batch. */
   void appendIfDue(boolean usesHelper) {
-    if (filling.bytes() >= PART_BYTES) {
+    if (filling.bytes() >= (usesHelper ? HELPERS_PART_BYTES : PART_BYTES)) {
       append(usesHelper);
     }
   }
