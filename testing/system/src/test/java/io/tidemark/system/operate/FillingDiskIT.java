@@ -63,6 +63,8 @@ class FillingDiskIT {
     var options = LocalCluster.options().voters(1).budget(budget).small().faultyDisks(true);
     try (var cluster = options.archiveInFolder(null).start();
         var notes = Notes.in(cluster)) {
+      // The machine's own disk may be three quarters full, which would also retire the record.
+      leaveFree(cluster, 8192);
       TidemarkClient admin = notes.client();
       for (int number = 0; stateMib(admin) < 100; number++) {
         admin.write(undated(Notes.put(number)));
