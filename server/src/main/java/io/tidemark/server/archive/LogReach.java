@@ -9,12 +9,15 @@ import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
 
 /**
- * How far an incarnation's log once went, going by its heads and its copies of the state.
+ * How far an incarnation's log once went, going by its heads, its announcements and its copies of
+ * the state.
  *
  * @param vouched the last ID that a whole head, or the name of a copy, has
  * @param perhapsSeqno how far a damaged head may have gone
+ * @param announcedAfter the sequence number before the last chunk that was announced. That chunk
+ *     itself may never have been stored
  */
-record LogReach(TxId vouched, long perhapsSeqno) {
+record LogReach(TxId vouched, long perhapsSeqno, long announcedAfter) {
   private static final Comparator<TxId> BY_SEQNO = Comparator.comparingLong(TxId::seqno);
 
   /** Release 0.2.0 kept one head, which each reader overwrote. */
@@ -42,13 +45,20 @@ record LogReach(TxId vouched, long perhapsSeqno) {
     for (StateCopy.Listed copy : StateCopy.list(archive)) {
       vouched = Comparators.max(vouched, copy.position(), BY_SEQNO);
     }
-    return new LogReach(vouched, perhaps);
+    long announcedAfter =
+        archive.announcements().lastSpan().map(last -> last.first() - 1).orElse(0L);
+    return new LogReach(vouched, perhaps, announcedAfter);
   }
 
   /** Throws unless the log, which now ends at this ID, never went further. */
   void requireEndAt(TxId end, String advice) throws IOException {
     if (end.seqno() < vouched.seqno()) {
       throw lostEnd(advice);
+    }
+    if (end.seqno() < announcedAfter) {
+      throw new IOException(
+          "the archive was told of commits beyond sequence number %d, so its last chunks are missing. %s"
+              .formatted(announcedAfter, advice));
     }
     if (end.seqno() < perhapsSeqno) {
       throw new IOException(

@@ -64,6 +64,26 @@ class MissingEndTest {
   }
 
   @Test
+  void announcementsShowThatTheEndIsMissingThoughItsHeadsAreGoneToo() throws IOException {
+    ArchivedCluster cluster = founded();
+    List<TxId> ends = new ArrayList<>();
+    for (int chunk = 0; chunk < 3; chunk++) {
+      cluster.commit();
+      cluster.settle();
+      ends.add(cluster.committed.position());
+    }
+    store.names("/checked/").forEach(store.objects::remove);
+
+    // A cluster that dies between an announcement and its chunk leaves this much.
+    store.objects.remove(store.names("/log/").getLast());
+    assertThat(restored(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(ends.get(1));
+
+    store.objects.remove(store.names("/log/").getLast());
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContainingAll("last chunks are missing", "restore to " + ends.get(0));
+  }
+
+  @Test
   void aRestoreToAnIdInAMissingChunkSaysThatItIsMissing() throws IOException {
     ArchivedCluster cluster = founded();
     List<TxId> ends = new ArrayList<>();

@@ -119,7 +119,9 @@ final class HeadContract implements HeadKeepers.Judge {
       // with that rival's entries, it may have committed this one, and no disk need know.
       var terms = node.storage().log().terms();
       long breakSeqno = terms.firstSeqnoAfter(terms.breakTerm() - 1).orElseThrow();
-      boolean rivalTookItOver = terms.termAt(breakSeqno - 1) >= head.id().term();
+      boolean rivalTookItOver =
+          terms.termAt(breakSeqno - 1) >= head.id().term()
+              && terms.truncateAfter(breakSeqno - 1).breakTerm() <= head.id().term();
       Violation.unless(
           !wasUndone || rivalTookItOver,
           Rule.INVALID_IS_GONE,
