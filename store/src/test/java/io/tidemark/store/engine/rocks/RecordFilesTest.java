@@ -246,6 +246,23 @@ class RecordFilesTest {
   }
 
   @Test
+  void anOwnerThatScansHaveFoundAbsentIsFoundOnceItHasARow() {
+    try (Rig rig = dated("state")) {
+      Span late = Span.of(TABLES.getFirst(), RecordKey.after(Bytes.utf8("late/"), 0));
+      for (int file = 0; file < 36; file++) {
+        byte[] key = key(file == 24 ? "late/" : "busy/", rig.model.position().seqno() + 1, 0);
+        rig.commit(writer -> writer.insert(key, new byte[1]));
+        seal(rig, TxId.ZERO);
+        rig.engine.flush();
+        try (View view = rig.engine.view()) {
+          assertThat(Rig.rows(view, late.from().array(), late.to().array()))
+              .hasSize(file < 24 ? 0 : 1);
+        }
+      }
+    }
+  }
+
+  @Test
   void aReadInCommitOrderThatStartsInTheSegmentsDoesNotSortTheFiles() {
     try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       append(rig, 3, 10);

@@ -1,5 +1,7 @@
 package io.tidemark.store.engine.rocks.owner;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteReader;
@@ -35,6 +37,12 @@ public final class OwnerFilters {
   private static final int PIECE_ADDRESS_BITS = 13;
   private static final int PROBES = 3;
 
+  private static final int CACHED_PIECES = 4096;
+
+  private record Piece(BitSet bits, boolean isFinal) {}
+
+  private final Cache<Bytes, Piece> pieces =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(CACHED_PIECES).build();
   private final RecordReader stored;
   private final MetaKey kind;
   private final long firstCovered;
@@ -121,13 +129,18 @@ public final class OwnerFilters {
 
   /** The largest group around a segment that surely lacks an owner, if there is one. */
   public @Nullable Numbers lacking(byte[] marked, long segment) {
+    return lacking(marked, segment, 0);
+  }
+
+  /** The same, where no segment below {@code firstUnfinished} will get another owner. */
+  public @Nullable Numbers lacking(byte[] marked, long segment, long firstUnfinished) {
     long hash = hashOf(marked, marked.length);
     Numbers found = null;
     for (int level = 1; segment >= firstCovered && level <= LEVELS; level++) {
-      if (mayHold(read(keyOf(segment, level, pieceOf(hash))), hash)) {
+      Numbers group = groupOf(segment, level);
+      if (mayHold(keyOf(segment, level, pieceOf(hash)), hash, group.end <= firstUnfinished)) {
         break;
       }
-      Numbers group = groupOf(segment, level);
       found = new Numbers(Math.max(group.first, firstCovered), group.end);
     }
     return found;
@@ -151,12 +164,24 @@ public final class OwnerFilters {
         });
   }
 
+  /**
+   * A piece only gains bits, so an old copy of it will do unless it says no and has grown since.
+   */
+  private boolean mayHold(byte[] key, long hash, boolean isFinal) {
+    Piece piece = pieces.getIfPresent(Bytes.wrap(key));
+    if (piece == null || (!piece.isFinal && !hasBitsOf(piece.bits, hash))) {
+      piece = new Piece(read(key), isFinal);
+      pieces.put(Bytes.wrap(key), piece);
+    }
+    return hasBitsOf(piece.bits, hash);
+  }
+
   private BitSet read(byte[] key) {
     byte[] piece = stored.get(Column.META, key);
     return BitSet.valueOf(piece == null ? new byte[0] : piece);
   }
 
-  private static boolean mayHold(BitSet piece, long hash) {
+  private static boolean hasBitsOf(BitSet piece, long hash) {
     boolean all = true;
     for (int probe = 0; probe < PROBES; probe++) {
       all &= piece.get(bitOf(hash, probe));

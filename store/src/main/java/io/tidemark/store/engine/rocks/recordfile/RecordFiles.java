@@ -368,7 +368,7 @@ public final class RecordFiles {
   /** The numbers of the most files around one that surely lack a marked owner, if it does. */
   OwnerFilters.@Nullable Numbers lacking(byte[] owner, long number) {
     long end = firstUnfiltered; // Read first, as the filters only grow.
-    OwnerFilters.Numbers group = number < end ? filters.lacking(owner, number) : null;
+    OwnerFilters.Numbers group = number < end ? filters.lacking(owner, number, end) : null;
     return group == null
         ? null
         : new OwnerFilters.Numbers(group.first(), Math.min(group.end(), end));
