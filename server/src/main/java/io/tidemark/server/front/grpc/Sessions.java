@@ -104,6 +104,10 @@ public final class Sessions {
     open.forEach(session -> session.pushSignedHeadIfOwed(nowNanos));
   }
 
+  long committedSeqno() {
+    return replica.replicaStatus().committed().seqno();
+  }
+
   GateCounts gates() {
     return replica.writeFlow().gates();
   }
