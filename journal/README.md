@@ -117,6 +117,7 @@ independent testers are given.
 | [One thread for replication](entry-cadence.md) | The core owns the sockets, and only the deciding voters get and sync each entry |
 | [A backlog's test that held by its seed](backlog-seeds.md) | A node with a full window starts no run, and a routine heartbeat delays no watermark |
 | [Slow leaders and starved nodes](slow-leaders.md) | A slow leader drains and hands over, and a starved node allows for its own pauses |
+| [Collapsed links](collapsed-links.md) | A leader that loses its bandwidth pauses at once, so that its hand-over has little to drain |
 | [Packing](packing.md) | Zstandard in place of LZ4, and why the leader sends no second copy |
 | [Long links](long-links.md) | A message takes the stream whose TCP window has room, most streams use Reno, and neighbours fill each other's gaps |
 | [Peer links](peer-links.md) | Peers agree on a version, a copy of a node is shut out, and streams carry both directions |

@@ -1,6 +1,6 @@
 # Long audits on cold data
 
-**Decided:** auditors get more threads while they wait for the disk, nothing that was read ahead is dropped for a newer page, and a long read waits for a slow client.
+**Decided:** auditors get more threads while they wait for the disk, nothing that was read ahead is dropped for a newer page, a long read waits for a slow client, and pages are paced while the cluster is busy.
 **Still holds:** yes.
 **Superseded by:** nothing.
 
@@ -49,6 +49,37 @@ These are single runs on three nodes, with 150,000 accounts that fit in memory.
 The first row overstates the gain, since a near auditor also went from 37 to 70 between those runs. No audit failed.
 **The excess p99 still doubles,** from 17 to 32 ms, and in a run at 10,000 writes a second it grew 3.4 times. The cause was not traced. Sending a page holds an event loop for about 2 ms, and the same link emulator carries the pages and the writes.
 With 300,000 accounts among 180 banks, most scans end within three pages, and a far node gave only 26 MB/s.
+
+## What delays the writes
+
+No memory limit could be set here either. `bench audit --cold` now drops a node's files of large values from the page cache whenever it has read a sixth of them. So the records were cold, and each audited node read 58 to 70 MB/s from the disk. Keys, small rows and the log were not.
+
+All rows are single runs of seven nodes at 40,000 writes a second, with 60 banks, eight auditors and pins that began 3 to 40 s old. No audit failed, and no answer was wrong.
+
+| Where | Audits, s | Slowest node, MB/s of 50 | Writes' excess p99 before; during, ms | Ratio of p99: excess; wait |
+| --- | --- | --- | --- | --- |
+| One machine of 32 cores, 600,000 accounts | 20 | 49.7 | 20; 28 | 1.40; 1.05 |
+| The same, with a heap of 3 GiB in place of 768 MiB | 20 | 49.3 | 14; 32 | 2.35; 1.08 |
+| The first, with the pages on an emulator's thread of their own | 80 | 49.9 | 15; 25 | 1.60; 1.04 |
+| Seven machines of 8 cores, 1.5 million accounts | 70 | 50.0 | 20; 38 | 1.84; 1.03 |
+| The same, with all records in the page cache | 36 | Not noted | 23; 42 | 1.81 |
+| Cold again, with paced pages | 54 | 48.3 | 20; 38 | 1.87; 1.07 |
+
+On one machine, seven logs share their disk with the auditors, and the driver carries both pages and links. The separate machines were to show how much of the delay is the nodes' own.
+
+**Wrong guesses.** I suspected the link emulator, the collector and the disk, in that order. Each of them has a row in which it is taken away, and the delay stays.
+
+**Bursts of pages.** The nodes' stage timers showed no growth in `run` or `sequence`. The p99 of `commit` rose from 27 ms to between 31 and 45, and the leader's TCP retransmissions from 4 in six seconds to about 80.
+A page of 2 MiB leaves at the full speed of the interface, and the log's entries meet the queue that it builds. `AuditPacing` has the kernel spread an auditor's pages at twice its recent rate, while the cluster is busy.
+
+| On seven machines | No audits | Unpaced | Paced |
+| --- | --- | --- | --- |
+| The leader's retransmissions in 6 s | 2 to 4 | 42 to 139 | 2 to 17 |
+| The p99 wait of banks beside the leader, in each 5 s, ms | 37 to 42 | 43 to 83, with a median of 54 | 40 to 46, with a median of 44; and once 127 |
+
+**The aim of a quarter is met for the wait, and missed for the excess.** In the paced run one stall near the end decided the whole run's p99, and it was not traced. On one machine, the first second or two of the audits also add 20 to 40 ms, warm or cold, which probably is the compiler.
+
+Pacing makes a lone page take up to 65 ms on a busy cluster, and a fast auditor needs a second to reach its speed. It applies to sessions, and not to HTTPS, unary calls or backups.
 
 ## What was not done
 

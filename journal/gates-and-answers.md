@@ -27,7 +27,7 @@ of it, and three tests failed. Taking them from the common room was no better: 1
 A second attempt found no further pair that one rule could replace. The race window seemed able to stand in for the bound on awaited results, but
 [that bug's test](bugs/large-results-drop-forwarded-writes.md) has a bank whose writes are mostly payments, which the window exempts.
 
-So the 31 rules are reported as 17 gates, one for each thing that an operator would look at. Most gates have one rule. These have several:
+So the 31 rules were reported as 17 gates, one for each thing that an operator would look at. Most gates have one rule. These have several:
 
 | Gate | Its rules |
 | --- | --- |
@@ -38,6 +38,25 @@ So the 31 rules are reported as 17 gates, one for each thing that an operator wo
 | `reruns` | Reservations, the ration of long holds, and the bound on a procedure's lapsed reruns. Large answers that wait for the link count here too |
 
 A write that has queued for 8 s is refused by the gate that holds it. The quarantine of calls that kill a node has no gate, and nor have the client's limit on calls in flight, its detours and its retries.
+
+### A third attempt
+
+Two more rules went, which leaves 29.
+
+| Were | Is |
+| --- | --- |
+| Runs wait at 40,000 versions behind; writes are refused at 100,000, or after a second without progress | `Lag`: one distance and one clock. Writes wait while the node is behind, and are refused once that has lasted a second. A node on a narrow link had held its queue for seconds between the two distances |
+| The leader stops at 128 MiB that its disk lacks; it stops at a full window | The window alone. It cannot drain what the disk lacks, so it already bounds that |
+
+These were thought through and not built. Each would either keep both rules under one name, or do harm.
+
+| Merge | Why not |
+| --- | --- |
+| One delay-based window for each identity, in place of `link`, `flood`, `races` and `results` | Lost packets lengthen commits without any queue. With leader's runs weighted enough to hold a storm, 100 ms more would leave the largest bank about 1,000 writes a second |
+| Credit that is freed when a proposal arrives, and so covers the link | Nothing would bound the calls that wait at the leader, so it would refuse writes that now wait |
+| One budget for connections, writes, buffers and results | A bank at its share of writes could not read or connect to ask about them, and queued writes would hold their own start |
+| The 8 s limit in place of the refusal of blocked calls | Clients would wait 8 s to learn that another node may serve them |
+| Session credit in place of the detour's window | Credit cannot be taken back, so every idle session holds a burst. That was why the window was added |
 
 ## Answers
 

@@ -2,7 +2,7 @@
 
 **Decided:** a leader whose link, disk, processor or engine is slow hands over to a member that is not. A starved node lengthens its timeouts by its own pauses, and a starved leader proves its office after it has decided, not before.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [collapsed links](collapsed-links.md), for a leader that has a neighbour and loses most of its bandwidth.
 
 ## A slow leader
 
@@ -20,7 +20,8 @@ The difficulty is to tell a slow leader from too much load, which would send the
 | Processor | Steps are 60 ms apart | A core that is merely busy steps often |
 | Engine | Commits fill half of the window | As for the disk |
 
-`SlowLeaderTest` covers the first three. The engine's case has no test. With one voter in each region, a load that fills every link does
+`SlowLeaderTest` covers all four. The engine's rule was wrong at first: under plain overload a far follower, which has the least to do, was not slow, so the lead moved there and came back 2 s later. A leader now stays if any follower is slow too.
+ With one voter in each region, a load that fills every link does
 move the lead. A former leader is then passed over for a minute, and twice as long each time.
 
 ## Starved nodes

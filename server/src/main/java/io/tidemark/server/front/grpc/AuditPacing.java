@@ -44,7 +44,8 @@ final class AuditPacing {
     double seconds = Math.max(1, nowNanos - lastNanos) / 1e9;
     double kept = Math.exp(-seconds / MEMORY_SECONDS);
     bytesPerSecond = kept * bytesPerSecond + bytes / MEMORY_SECONDS;
-    commitsPerSecond = kept * commitsPerSecond + (1 - kept) * (committedSeqno - lastSeqno) / seconds;
+    commitsPerSecond =
+        kept * commitsPerSecond + (1 - kept) * (committedSeqno - lastSeqno) / seconds;
     lastNanos = nowNanos;
     lastSeqno = committedSeqno;
     return commitsPerSecond < BUSY_COMMITS_PER_SECOND

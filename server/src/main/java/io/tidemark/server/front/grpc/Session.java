@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
+import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.flow.Gate;
@@ -21,9 +22,8 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TxReply;
-import io.tidemark.api.Role;
-import java.util.function.LongConsumer;
 import java.time.Duration;
+import java.util.function.LongConsumer;
 
 /**
  * One session stream. It has one message in flight each way: replies that arrive meanwhile share
