@@ -29,15 +29,41 @@ A period retires only once its hashes are stored. So if no majority agrees, disk
 
 ## What it costs
 
-COSTS
+SHA-256 itself takes about 0.42 µs for a transaction's 1.2 rows of 300 bytes and their inner nodes, on an EPYC with SHA instructions. That is the roofline. I had expected 0.7 µs in all, from a loop over warm data, and the first real nodes took 1.8.
+
+These are single runs of `bench steady --voters 3 --rate 20000` on ten quiet cores, with a profiler attached. Each row adds to the one before.
+
+| Version | The thread `tree`, µs a transaction |
+| --- | --- |
+| As first built: a leaf was the salt and the row's hash, with five heads a second | 1.7 to 1.8 |
+| One digest for each row, and three heads a second. They were not timed apart | 1.5 |
+| The record's index and the tree share one pass over each batch, and the tree steps every 150 ms and not 100 | 1.2 |
+
+Reading the rows from the record's files was not tried: it takes about as long as the pass that it would save.
+
+That last version was timed in turn against the same build with the thread idle, with seven nodes at 40,000 a second on a quiet 32-core virtual machine, for 15 s after 35 s of warm-up.
+
+| | Without the tree | With it |
+| --- | --- | --- |
+| `tree` on the leader, µs | 0 | 1.14, 1.07, 1.03 |
+| `tree` on the busiest follower, µs | 0 | 1.08, 1.00, 1.02 |
+| `indexer` on that follower, µs | 1.53, 1.44, 1.31 | 1.37, 1.26, 1.29 |
+| All of that follower, µs | 38.0, 34.0, 34.1 | 40.7, 35.2, 36.6 |
+| Excess at p50, ms | 5.9, 4.8, 5.0 | 5.6, 5.1, 5.1 |
+| Excess at p99, ms | 12.2, 9.8, 10.7 | 12.3, 11.4, 10.7 |
+
+So the wait is the same within the noise, and the thread just misses its 1 µs.
+
+On a demo of three nodes at 10,000 a second, 30 receipts came 410 ms after their commits in the median, and 670 ms at most. Asked for again once their hashes had left memory, they took 16 ms, and 57 at most. Each had about 1.9 KB.
 
 ## What went wrong
 
 - **The tree could stop for good.** A node holds a bounded number of leaves that are not stored yet. The leader, a little past that bound, asked for a size that no follower would reach, so nothing was signed, and so nothing stored. Two of the simulator's first 150 seeds found it. The leader now asks for half the bound at most.
 - **Followers could not begin the tree.** I had assumed that any node can submit the server's own code as a transaction, and only the leader can. The simulator missed it, since it asked every node for receipts, the leader too. It now asks one node alone.
 - **A restore stated no cut.** A restored history's epoch has the term 0, which I had taken to mean that there was no break. The simulator checked only the cuts that were stated.
+- **[The notary forgot an epoch](bugs/notary-forgets-an-epoch.md)** once it had accepted a break.
 
-The planted bug `sign-when-applied` feeds the tree from applied entries, and `tree-repeats-stored-rows` resumes it wrongly inside a transaction. The simulator catches each within three seeds.
+The planted bug `sign-when-applied` feeds the tree from applied entries, and `tree-repeats-stored-rows` resumes it wrongly inside a transaction. The simulator catches each within three seeds. The outside check caught the first on real nodes, in one run of 30 s.
 
 ## What is left
 
