@@ -63,6 +63,7 @@ class PlannedRebootTest {
     holder.kill();
     rebooted.powerOff();
     rebooted.restoreBackup();
+    s.run(ofSeconds(1)); // A message that is still on its way would give the commit away.
     rebooted.start();
     ignorant.start();
     s.run(ofSeconds(10));
@@ -85,6 +86,7 @@ class PlannedRebootTest {
 
     s.machine("east-1").kill();
     moved.goBackTo(original);
+    s.run(ofSeconds(1)); // A message that is still on its way would give the clone away.
     moved.start();
     s.machine("west-1").start();
     s.run(ofSeconds(10));
