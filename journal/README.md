@@ -146,6 +146,8 @@ independent testers are given.
 | [Timing the rebuild](timing-the-rebuild.md) | Each change was timed in turn with release 0.1.0, and what that found |
 | [All changes on one machine](all-changes-on-one-machine.md) | Followers gained a quarter and the leader nothing. Messages, and not the sequencer, are its cost |
 | [Packets and queues at the peak](packets-at-the-peak.md) | Tiny proposals had saturated the leader. Entries go straight unless its link is full, and a busy core gets a second thread |
+| [Cheaper messages between nodes](cheaper-messages.md) | Each thread writes to the socket itself, an entry leaves when it is full enough, and helper threads are let go again |
+| [What limits the sequencer](sequencer-cost.md) | Keys arrive ready to encode, and old versions are not loaded. That gains a fifth, and the rest is three equal parts |
 | [The rewritten write path on seven machines](peak-on-seven-machines.md) | On noisy machines at 90,000 a second, waits were longer than those of 0.2.0, and no processor time was saved |
 | [What the fixes cost](cost-of-the-fixes.md) | Speed, availability and formats, for all of them together |
 | [Changed checks, reviewed](review-of-changed-checks.md) | Whether each changed test is as strict as it was |

@@ -1,8 +1,8 @@
 # Packets and queues at the peak
 
 **Decided:** proposals are as far apart as the leader's entries. Entries go straight to the deciding voters unless the leader's link is full. A busy `core` gives the replica's step to a second thread.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** yes, but for when the second thread is taken and which proposals are compressed.
+**Superseded by:** [cheaper messages](cheaper-messages.md), on those two.
 
 ## The questions
 
