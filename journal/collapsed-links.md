@@ -29,6 +29,21 @@ A leader with no neighbour cannot tell its own link from those between regions, 
 
 **Not built:** stepping down at once. It would take half a second whatever the backlog, but turns that backlog Invalid.
 
+## On 32 cores
+
+`drill grey --accounts 50000 --warm-up 50` ran twice with all nine faults, on seven nodes at 30,000 a second. Every write was done within 5 s, waits were usual within 0.1 s of each fault's end, and there was no violation.
+The narrow link was still the worst fault, with a longest wait of 3.7 and 4.4 s.
+
+**With the default warm-up of 10 s, an earlier run gave no result in the 240 s that it was allowed.** On 20 cores, seed 12 at 22,000 a second showed what can happen then: the faults began on a backlog of 62,000 writes, the compilers took a quarter of the machine, and the backlog never shrank.
+That seed is among the heaviest, and the two runs above were not chosen to be.
+
+Two other figures come from the same machine, each from one run:
+
+| Run | Result |
+| --- | --- |
+| `drill rollback --pending`, at 40,000 a second | With the old leader alive, 76,132 versions were undone, and the last of 19,384 waiting writes was told after 41 ms. With it dead, 68,213, 13,167 and 11 ms. The clock stops when the reply is given to its connection |
+| `hot-keys`, 45,000 calls in flight beside 20,000 writes a second | Other keys' wait p99 was 100 ms, and 112 under 0.2.0. Their excess p99 was 22 against 44, and the storm committed 43,600 a second against 40,200. The race window had not been changed, so [the earlier pair](contention-on-real-nodes.md#storms-and-floods) does not carry over to seven nodes |
+
 ## On separate machines
 
 The link emulator gives each pair of nodes its own bandwidth, lets heartbeats pass, and never shrinks a TCP window. So only separate machines could say whether a leader notices a real narrow interface,

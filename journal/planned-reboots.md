@@ -42,3 +42,6 @@ I had expected to need a farewell message, and a place for it on the peers' disk
 
 `PlannedRebootTest` reboots each of four survivors in turn, and tells the stories of the first three options. `LostMajorityIT` does it on real nodes.
 The simulator's plot `PLANNED_REBOOT` stops a member during a partition, lets it commit with either side, and brings the image back to the other.
+In 3,000 seeds none failed, but only 85 stops met the conditions of step 1, since other faults interfere.
+
+The stories first passed with the bugs planted. Messages that were still on their way reached the restarted nodes, and told them of the commit. They now wait a second, and fail if a keeper vouches twice or the witness stays good.
