@@ -11,7 +11,7 @@ Each replica sorted and compressed the record into [segments](periods.md) of its
 
 ## What a file holds
 
-Only the last was built. The second and third were counted from the benchmark's sizes.
+Only the last was built. The first has the earlier study's figures, and the next two are estimates.
 
 | A file of | Disk for a transaction | To read one row | Flaw |
 | --- | --- | --- | --- |
@@ -62,7 +62,7 @@ Its time goes to passing over the other writes of each batch (a quarter), to the
 | --- | --- |
 | Read its rows from the files, and not from the batches | 1.57 against 1.39 in a replay. It now does so only to catch up, where unpacking the log took a third of its time |
 | Runs of 480,000 postings, merged 32 at a time, in place of 120,000 and 16 | A posting is merged twice, and not three times, at 0.26 µs each. But a run no longer fitted the cache, and writing it took back most of what a short benchmark could show |
-| A run in 64 parts, by hash | Built, so that each part fits the cache |
+| A run in 64 parts, by hash | Built, so that each part fits the cache. Seven nodes showed 1.3 to 1.4 µs before and 1.2 to 1.4 after, in runs that differ in more than this, so no gain is proved |
 | One node indexes each file, and the others fetch that | Not built. A statement would scan the last half minute, which for the largest bank takes seconds |
 
 ## Reads
@@ -84,6 +84,9 @@ Many tiny files, as a quiet cluster makes, slow a scan across owners, since each
 A real node was given 60, 8,640 and 60,480 tiny files, on overloaded cores. It started in 10, 9 and 12 s with about 300 files open, and an empty poll of a statement took 45, 25 and 22 ms.
 That run also found that the index, when rebuilt from the start, took the path for segments and sorted all the files. The node would not stop for ten minutes. That path now ends where the files begin.
 
+In `bench age`, all rows of a quiet owner took two to six times as long on the thirtieth day, since the scan read about 50 pieces of filters from RocksDB. With a cache of those it took 180 µs on the first day and 129 on the last, in one run on busy cores.
+No other cost of the record grew by more than a fifth in that run. A restart went from 78 to 92 ms, where with segments it had doubled.
+
 ## Archived once
 
 A file follows from the log, so a copy of the state only names it. To store the files and drop the log instead would end restores to any ID.
@@ -92,6 +95,23 @@ Where a retention deletes log whose rows the nodes still have, the file is store
 **The second copy had been a safeguard, though nobody had meant it as one.** A chunk that rotted before the newest copy used to cost a restore nothing. Now every later copy needs it, so one bad object could have cost all that followed.
 A running cluster checks those chunks as it does a copy's pieces, and stores the file if one fails. For a cluster that is lost first, `restore --retire-damaged` retires the record through the hole, so the state is whole. A parity object for each file would also have saved the rows, but only from one fault, and it was not built.
 The open file stays in each copy for the same reason: rows of an open period cannot retire.
+
+## Copies of the state under load
+
+`bench steady --full` had 1.5 times the plain run's p99. A run's timeline showed why: nearly all its slow writes fell into the 2.5 s in which the writer copied its state to the archive, eight pieces at a time, onto the disk of all seven logs.
+So a routine copy now makes two requests at a time, a folder's objects are synced a megabyte at a time, and a small copy reads back less of what it shares. These three were not timed apart.
+
+Seven nodes ran at 25,000 a second on 20 quiet cores for 35 s, with one copy in each `--full` run. The disk was shared with other work, and the later build has other changes too.
+
+| | Excess p99, ms |
+| --- | --- |
+| `--full`, before | 60 |
+| `--full`, after | 10.0 |
+| Plain, after | 12.7 |
+
+Those are single runs, below the reference rate of 40,000. They show that the long stall has gone, and do not prove the aim of 1.25 times.
+
+A copy of an unchanged state of 442 MB now reads 206 MB, in place of 515. That includes the node's other reading, and the sample of pieces that is read back.
 
 ## What is left
 
