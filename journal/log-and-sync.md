@@ -39,8 +39,8 @@ runs of each. "Busy" adds a neighbour that writes about 120 MB/s and syncs every
 
 A growing file changes metadata, so its sync waits for the file system's journal, and for the
 neighbour's data with it. Trimmed segments are therefore reused. Until the log first reaches its
-retention, files still grow; filling new ones with zeros would double the bytes written then, and
-was not built.
+retention, the next file is filled with zeros, which doubles the bytes written then and
+so [has a limit](#zeros-under-bench-kv).
 
 Direct I/O would save another 25 µs a sync on reused files, and keep the log out of the page cache.
 It was left out at first, because the feed and lagging followers read the tail through that cache
@@ -63,3 +63,17 @@ Two rules came from reading the code rather than from these tests:
   it durable.
 - If the segment that truncated some entries is itself lost, they reappear in the one before it with
   good checksums. Readers therefore check each record's term against the term history.
+
+## Zeros under `bench kv`
+
+Seven nodes were offered 30,000 calls a second on one quiet 32-core machine, three times in turn with 0.2.0. Its one disk was always busy, and took 410 to 800 MB a second.
+
+| | 0.2.0 | `9ae920b5` |
+| --- | --- | --- |
+| Committed a second | 12,841; 13,778; 14,653 | 19,721; 12,018; 11,843 |
+| The logs, MB a second in a sample of 10 s | 226; 210; 207 | 274; 196; 202 |
+| Flushes of values and history | 298; 179; 180 | 383; 204; 136 |
+| Zeros for the next segments | None | 118; 59; 55 |
+
+So filling a spare took an eighth of a disk that was the limit. A spare saves a fixed time for each sync, and is now left out when syncs average 128 KiB or more (`196c961b`). That change was not timed by itself.
+It can at best bring the bytes level with those of 0.2.0. To write a third less, history would have to point into the log in place of copying each old value.

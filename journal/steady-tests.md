@@ -67,3 +67,8 @@ The drills have a checker in Java, and `verify/` is a second one in Python. Remo
   That broke Netty's TLS class for good. Logging is now set up before the other libraries load. The cause was read from the stack trace, and no test provokes the race.
 - **A damaged manifest was not refused,** in `StoreFolderTest`. The test took the last record but one to be the commit's. Compactions add records at any time, and where none comes last, that damage loses nothing:
   60 of 60 such stores opened with their row. The test now damages each of the last eight records, and requires a refusal or the row.
+
+## A process ID that was used again
+
+`RollingUpgradeIT` once passed and then hung for good in its clean-up. It closed a node that had ended minutes before, and `Process.onExit` polled for that ID.
+The machine has only 32,768 IDs, and a thread of a running node had that one by then. Only a process that is alive is now waited for.

@@ -102,7 +102,8 @@ public final class NodeProcess {
   /** Ends the process with SIGKILL. */
   public synchronized void kill() {
     beginKill();
-    if (process != null) {
+    // For a process that ended long ago, onExit would wait for whoever has its ID by now.
+    if (process != null && process.isAlive()) {
       process.onExit().join();
     }
   }

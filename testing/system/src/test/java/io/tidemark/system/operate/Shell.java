@@ -57,7 +57,10 @@ public record Shell(Path folder) {
 
     @Override
     public void close() {
-      process.destroyForcibly().onExit().join();
+      // For a process that ended long ago, onExit would wait for whoever has its ID by now.
+      if (process.isAlive()) {
+        process.destroyForcibly().onExit().join();
+      }
     }
   }
 
