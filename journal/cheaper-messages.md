@@ -52,6 +52,22 @@ These are three runs of `d459f087` on 100,000 accounts. They were not in turn wi
 **Two of the three had fallen into a trap.** Helpers were taken when all three threads together needed more than one processor. But three threads need 40% more than one for the same work, so one burst kept them apart for good.
 Since `91b8c841` only the load of the thread that steps the replica counts, with its waits for a processor. It takes one more helper above 92%, and lets one go below 68%.
 
+## Each change again, in a calmer run
+
+This is one run of `76590439` on the 20 cores, with about four seconds to each row. No helper thread was at work. It includes other changes to the client port and the store.
+
+| Variant | Excess p50; p99, ms | Between nodes, ms | Leader's `core`; writer | An eastern follower's |
+| --- | --- | --- | --- | --- |
+| As built | 5.06; 11.5 | 2.88 | 17.7; 0.9 | 6.9; 0.9 |
+| Entries on a timer | 5.28; 12.9 | 3.10 | 18.3; 0.9 | 7.0; 0.9 |
+| Unhurried syncs every 5 ms | 5.23; 11.6 | 2.91 | 17.9; 1.3 | 7.1; 1.3 |
+| Every proposal compressed, which also costs the executors 0.8 | 5.03; 13.6 | 2.83 | 18.2; 0.9 | 6.9; 0.9 |
+| Entries 0.65 ms apart, in place of 1 | 4.51; 10.4 | 2.43 | 18.9; 0.9 | 7.3; 0.9 |
+| Eight messages in a row on each stream | 4.85; 8.9 | 2.79 | 17.6; 0.9 | 6.9; 0.9 |
+| Entries at level -1 | 4.80; 10.4 | 2.63 | 17.4; 0.9 | 6.6; 0.9 |
+
+Closer entries buy half a millisecond for 1.2 µs of the leader's time, and 1.7 of a deciding voter's. While builds shared the disk they had bought nothing.
+
 ## What failed
 
 All of these were switched within a run.
@@ -60,7 +76,6 @@ All of these were switched within a run.
 | --- | --- | --- |
 | Pinning each node's `core` to one processor | Leader 20.2, follower 8.9; p99 between nodes 8.5 ms | 17.4, 7.3; 10.4 ms |
 | Entries 1.4 ms apart, which made a fifth fewer | Leader 16.8; the wait for an entry 0.26 ms | 16.5; 0.42 |
-| Entries 0.65 ms apart | Leader 17.4 with its helpers | 18.4 |
 | Batches to the other followers every 3.5 ms | Follower 7.1 | 6.6, but Pending replies and reads would lag more |
 | Eight messages in a row on each stream | Leader 17.4 | 17.4 |
 | Entries at Zstandard's level -1 | Leader 17.4 | 17.4, and a log that is 11% larger |
@@ -83,7 +98,7 @@ The longest wait was 155 to 171 ms in nearly every run. That fits one lost packe
 
 ## The roofline, and what limits it now
 
-**The leader's aim of 15 µs is missed, and so is the median of 5 ms.** Of the leader's 17.6 µs, sequencing took 4.4 before it was [made cheaper](sequencer-cost.md), Zstandard 2.7, the kernel 4.6 and TLS 1.4.
+**The leader's aim of 15 µs is missed, and the waits are only about at theirs.** Of the leader's 17.6 µs, sequencing took 4.4 before it was [made cheaper](sequencer-cost.md), Zstandard 2.7, the kernel 4.6 and TLS 1.4.
 Those 13 µs are the floor for this number of messages, to which the log's writer adds 1. The prototype's leader had one proposer and two voters, and neither sequenced nor compressed. This one hears from six proposers and answers each of them every millisecond.
 
 Going lower takes fewer proposals and watermarks, and each way to that lengthens the median: relaying a region's watermark, or letting it ride on the next entry. By the profile each would save about 0.7 µs. Neither was built.
@@ -93,5 +108,5 @@ Of a median of 5.3 ms in the east, 3.0 are between nodes: about 1.2 for two cros
 
 ## Wrong guesses
 
-- **"The leader's cost is for each entry."** A fifth fewer entries saved 2%. It is for each proposal, each answer and each byte.
+- **"The leader's cost is for each entry."** A fifth fewer entries saved 2%, and two fifths more cost 7%. It is mostly for each proposal, each answer and each byte.
 - **"A load in percent says when a thread needs help."** A thread that is woken by every message fills its time at any rate, and so do three.
