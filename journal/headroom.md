@@ -1,7 +1,7 @@
 # Sharing a region's clients by headroom
 
 **Decided:** a leader counts as being as busy as its sequencer, and a node that commits later than its neighbour counts as busier. A leader with two neighbours still takes no clients. A backlog overflows no farther than the next region.
-**Still holds:** yes.
+**Still holds:** yes. The aims of half 0.2.0's excess p99, 0.4 of its median and twice its capacity [were not reached](#beside-020).
 **Superseded by:** nothing.
 
 ## The questions
@@ -72,6 +72,33 @@ It cost the leader 8 to 18% of a core, so the threshold stayed. Giving the packe
 At 40,000 a second on one machine, the busiest follower took 37 µs for each transaction of the cluster: 9.3 on its event loop and 7.0 on its executors. The loop's profile is the kernel 34%, TLS 14%, Netty 19% and our code 25%.
 Driving TLS and HTTP/2 ourselves, as the client does, might save a seventh of the loop. It would need a second server beside Armeria's on the same port, and was not built.
 On three nodes the executors took as long for the example's jar as for the ledger: 17.1 and 17.3 µs.
+In one pair of runs with that jar, on three nodes at 15,000 a second, the leader took 91 µs for a transaction and the busier follower 73. Those of 0.2.0 took 130 and 86.
+
+## Beside 0.2.0
+
+Commit `732f44db`, without the patch, took turns with 0.2.0 on one set of machines. Both had 2 million accounts, and the new driver and client. These are all the runs that were made there.
+**The hosts withheld up to three cores of some servers,** differently in each run and for both releases.
+
+| `market-close`, 30 s at 90,000 a second | `732f44db` | 0.2.0 | Ratio of the medians |
+| --- | --- | --- | --- |
+| Excess p50, ms | 15.8, 12.6, 11.0 | 20.1, 14.9, 16.9 | 0.74 |
+| Excess p99, ms | 63, 43, 33 | 47, 35, 48 | Level |
+| A read's median, ms | 3.5, 3.5, 2.7 | 4.0, 3.1, 3.0 | Level |
+| The leader's time for a transaction, µs | 22.3, 21.6, 19.6 | 26.6, 23.0, 23.6 | 0.91 |
+| A follower's | 26.5, 26.8, 24.9 | 31.0, 30.9, 30.6 | 0.86 |
+| Bytes that the leader sends for one | 736, 739, 740 | 246, 244, 243 | 3.0 |
+
+`capacity` stops at the first step whose p99 reaches 100 ms. Steps lasted 10 s.
+
+| Run | 120,000 | 150,000 | 180,000 | Cores withheld from the leader in the last step |
+| --- | --- | --- | --- | --- |
+| 0.2.0 | 29; 82 | 44; 147 | | 1.2 |
+| `732f44db` | Not run | 32; 211 | | 0.8 |
+| Again | 54; 129 | | | 2.8 |
+| Again | 34; 88 | 24; 86 | 31; 102 | 1.2 |
+
+So these runs show no gain in capacity. Every step committed its rate, and every server had cores idle. The withheld time probably set the tails, which only machines with cores of their own could confirm.
+In the two worst runs the leader sent only 469 and 292 bytes for a transaction, so it was using relays for much of the time. Whether that helped or harmed was not examined.
 
 ## Wrong guesses
 
