@@ -146,6 +146,68 @@ The tester also read each change to an existing test, planted bug or reproductio
 
 These runs did not exercise seven nodes, the peak's rate, S3, changes of members, `recover`, the loss of most disks, drifting clocks, grants that change, or guarantee 11. A power cut left the page cache intact.
 
+## Record files, receipts and governed payments
+
+A tester made five recorded runs between 0177baf8 and ae96ba1c, each of two to five minutes: one on seven real nodes, three on three and one on a lone node. None showed a lost or doubled write, or a wrong answer to a bank.
+A first try on seven nodes was abandoned, since the machine was so busy that they did nothing but hold elections.
+
+Four banks sent 30 to 120 transfers, batches, holds, nettings, puts and deletes a second over HTTPS, each to a random node. A period, and so a file of the record, ended every 4 s.
+The model came from the requests and their Committed replies. When one payment was dropped from it, the checks of balances, statements, scans, receipts and events all failed.
+
+| Aimed at | Faults |
+| --- | --- |
+| Elections and reboots | Kills, pauses, cuts, power cuts, emptied disks, and a planned reboot while three of seven nodes were cut off |
+| Flushes and the ends of record files | One node or all were killed as soon as a new file appeared. The disk was full for seconds, or off and on |
+| Damaged record files | They were deleted, cut short, swapped or had bits or blocks changed, on running and on stopped nodes. Once that was every file of every node |
+| The upgrade from 0.2.0 | A roll under load, in which a killed node went back and led, a node of 0.2.0 was emptied, and all were killed just after the last upgrade |
+| Restores | Four runs were restored from a backup, three of them also from the archive, and judged by the same model |
+
+| Guarantee or promise | What was compared, in all runs together |
+| --- | --- |
+| 1, 7, 8, 12: a write takes effect once, for good | 55,884 requests in 72 terms, and 4,276 later resends. Each decline had to follow from the balance at its ID |
+| 2 to 6, 9: statuses and reads | 84,000 statuses and 17,000 reads of balances. Of all reads, 4,865 named a past version. Only 9 IDs were Invalid |
+| 15: a receipt has exactly the caller's rows, and no size has two roots | 1,451 receipts, verified in Python, also of retired rows and of those that 0.2.0 wrote |
+| Events, statements and scans of the record are exact | 443,000 events, 893 statements and 3,422 scans |
+
+Where the archive's retention was a minute, old statements and receipts were `TOO_OLD`, as the manual says. A node that could read no file of the record stopped, and was whole after a restart.
+
+Two further runs sent 2.4 million undated request IDs, and 815,000 resends, to nodes with 16 MiB for the engine. None ran twice, though the filter on disk was damaged, a node was killed while it rewrote it, and another went back to 0.2.0.
+The outside check held on three nodes over 99,165 requests. So did `chaos` on five at 3,000 writes a second, and `old-disk` on three.
+At effada0f the run on seven nodes held again, with full disks and both restores added: 14,537 requests in 27 terms, 25 Invalid IDs and 95,000 events.
+
+From the manual, the tester also did these:
+
+- It verified a receipt after destroying the cluster, ran a notary across a restore and a recovery, had two edited backups refused, rotated and wrapped keys, and read the audit trail.
+- It deployed jars and restored them, failed over to a standby and recovered from one, and paid through a generated TypeScript client.
+- As a member, it tried some 40 ways round a policy, a queue and a controlled hold, and none worked. Then 4,815 payments raced 250 changes of the policy and the cut-off, and each got the rule that its ID called for.
+
+There were six finds, all since fixed:
+
+- [A notary signed two histories under one name](bugs/notary-forgets-an-epoch.md).
+- [`compare` passed record files that were garbled on every node](bugs/compare-misses-damaged-record.md).
+- [A restore stopped short in silence](bugs/restore-ignores-announcements.md), though the archive still had the announcements of its lost chunks. The assumption *Archive's end* had covered that case, which could be prevented.
+- The Python verifier printed a payment twice if its proof was repeated.
+- `ledger lag --all` told a member that the other banks had taken no events.
+- The release lacked `examples/settlement`.
+
+A restore after a fork that nobody has noticed cannot know of it. It could still avoid the wrong answer by calling no earlier ID Invalid, which guarantee 13 forbids. So that assumption is a trade between two promises.
+
+The tester also read each change to an existing test or checker since 9ae920b5. All are as strict or stricter, but for these:
+
+| Change | Judgement |
+| --- | --- |
+| `HeadContract` accepts an undone tail that a rival leader took over | Looser, and [needed](bugs/recover-commits-an-invalid-write.md). Its first form also excused two recoveries in a row, which was mended. Its planted bug is still caught |
+| A restarted node serves a committed read to a client whose head it holds | Looser. By reading, it may show that client an older version than it has shown another. On real nodes it did not, and it refused banks, and refused everybody from an old disk |
+| `RocksEngineTest` lets a start find damage to `APPEND` keys before a read does | Looser in that alone. The read must still fail |
+| `SetUpIT` restores a backup of 0.1.0 with `--unsigned` | A break that the changelog names |
+| `MosaicTest`, `ReplicationTest`, `PlannedRebootTest`, `MembersIT` and `ReplacedMachineIT` have other set-ups | Each keeps its assertions, and by reading reaches the case that it names |
+| The simulator has a new fault, the planned reboot | That deals the seeds of `seedsThatOnceFailedPass` anew once more |
+
+These runs did not exercise S3, drifting clocks, a real key service, a folder that is mounted read-only, or guarantee 11.
+
+**A question for separate machines:** do seven nodes at 40,000 writes a second lose anything when their unsynced writes are dropped? The record's files, the table writer and the rarer syncs are new.
+On one machine a power cut leaves the page cache intact, and a load that it can record fills no buffer.
+
 ## Leads that nobody has tried
 
 - Two warnings may alarm without cause. A new cluster's other nodes say for a second that the archive is not there, until its founder has begun it. And one node logged `Unexpected user event: ChannelOutputShutdownEvent` 15 times, for HTTP/1.1 connections that it closed.
