@@ -79,7 +79,9 @@ A page of 2 MiB leaves at the full speed of the interface, and the log's entries
 
 **The aim of a quarter is met for the wait, and missed for the excess.** In the paced run one stall near the end decided the whole run's p99, and it was not traced. On one machine, the first second or two of the audits also add 20 to 40 ms, warm or cold, which probably is the compiler.
 
-Pacing makes a lone page take up to 65 ms on a busy cluster, and a fast auditor needs a second to reach its speed. It applies to sessions, and not to HTTPS, unary calls or backups.
+Pacing makes a lone page take up to 65 ms on a busy cluster, and a fast auditor needs a second to reach its speed.
+So short audits are slower: scanning the books of 200,000 accounts beside 4,000 writes a second gave 361,000 keys a second, against 498,000 unpaced, and 771,000 against 1,275,000 from a near node. That is one pair of runs of three nodes, side by side on shared cores.
+Pacing applies to sessions, and not to HTTPS, unary calls or backups.
 
 ## What was not done
 

@@ -72,6 +72,9 @@ That takes 16 to 20 cores on average, so a strong pulse fills the machine. An ho
 Nor did 20 cores hold seed 12 at 18,000 a second, with its 1,927 clients and a profiler on: they committed 13,800, and the excess p99 was 21 s. The compilers still took a third of each node's time, and the driver was 0.5 s late.
 So a hard seed that starts cold on a full machine can still fall behind.
 
+At `79b0a671`, three more new seeds ran at 30,000 a second on only 20 cores, with a warm-up of 35 s, while other work shared the disk. Seeds 8800 and 8801 held, with an excess p99 of 25 and 130 ms, and 0.91 and 0.64 runs at the leader for a call.
+Seed 8802, with Zipf 1.04 and pulses of 1.52, did not: it committed 24,800 a second, at an excess p99 of 21 s. That was not traced.
+
 `drill grey` ran twice, on three nodes and 10 cores. It was not run on seven local nodes.
 
 | Rate | Each fault, s | Done within 5 s | Slowest return to usual waits, s |
