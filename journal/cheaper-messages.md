@@ -66,7 +66,7 @@ This is one run of `76590439` on the 20 cores, with about four seconds to each r
 | Eight messages in a row on each stream | 4.85; 8.9 | 2.79 | 17.6; 0.9 | 6.9; 0.9 |
 | Entries at level -1 | 4.80; 10.4 | 2.63 | 17.4; 0.9 | 6.6; 0.9 |
 
-Closer entries buy half a millisecond for 1.2 µs of the leader's time, and 1.7 of a deciding voter's. While builds shared the disk they had bought nothing.
+Closer entries buy half a millisecond for 1.2 µs of the leader's time, and 1.7 of a deciding voter's. While builds shared the disk they had bought nothing. The wait comes first, so 0.65 ms is now the default. It has not been run on separate machines.
 
 ## What failed
 

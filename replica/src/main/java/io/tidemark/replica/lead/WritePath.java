@@ -49,8 +49,8 @@ public final class WritePath {
   /** Steps that take more of the core's time than this stretch the spacing, to at most double. */
   private static final int UNHURRIED_PERCENT = 15;
 
-  /** They stretch it no further than this. See journal/entry-cadence.md. */
-  private static final long BUSY_SPACING_NANOS = 1_000_000;
+  /** They stretch it no further than this. See journal/cheaper-messages.md. */
+  private static final long BUSY_SPACING_NANOS = 650_000;
 
   private static final long TICK_NANOS = 5_000_000;
 
