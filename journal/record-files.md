@@ -106,10 +106,10 @@ Seven nodes ran at 25,000 a second on 20 quiet cores for 35 s, with one copy in 
 | | Excess p99, ms |
 | --- | --- |
 | `--full`, before | 60 |
-| `--full`, after | 10.0 |
-| Plain, after | 12.7 |
+| `--full`, after | 10.0; 10.8 |
+| Plain, after | 12.7; 11.0 |
 
-Those are single runs, below the reference rate of 40,000. They show that the long stall has gone, and do not prove the aim of 1.25 times.
+Those are two pairs in turn, below the reference rate of 40,000. They show that the long stall has gone, and do not prove the aim of 1.25 times at that rate.
 
 A copy of an unchanged state of 442 MB now reads 206 MB, in place of 515. That includes the node's other reading, and the sample of pieces that is read back.
 

@@ -104,11 +104,15 @@ class DamagedRecordIT {
       String node = cluster.file().names().getFirst();
       Await.until(
           "a finished file", Notes.PATIENCE, () -> fileWith(funded, notes, node).isPresent());
-      notes.write(280); // So much log makes a copy of the state fall due.
+      // A copy falls due 256 MiB of log after the last, which may itself come among these writes.
+      notes.write(280);
       Await.until(
           "a copy with that file",
           Notes.PATIENCE,
-          () -> archived("state").stream().anyMatch(copy -> seqnoOf(copy) > funded + 200));
+          () -> {
+            notes.write(1);
+            return archived("state").stream().anyMatch(copy -> seqnoOf(copy) > funded + 200);
+          });
       shell.ok("tidemark archive sync --dir c");
     }
     for (String name : List.of("whole", "lacking")) {
