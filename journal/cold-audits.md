@@ -1,6 +1,6 @@
 # Long audits on cold data
 
-**Decided:** auditors get more threads while they wait for the disk, nothing that was read ahead is dropped for a newer page, a long read waits for a slow client, and pages are paced while the cluster is busy.
+**Decided:** auditors get more threads while they wait for the disk, nothing that was read ahead is dropped for a newer page, and a long read waits for a slow client. Pacing the pages was built (`1ee2e6a3`) and taken out again: it slowed short audits, and left a whole run's p99 as it was.
 **Still holds:** yes.
 **Superseded by:** nothing.
 

@@ -48,7 +48,6 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   private final SessionHeads heads;
   private final Runnable flush = this::flush;
 
-  private LongConsumer beforeSending = _ -> {};
   private long sendingBytes;
   private long messagesSent;
   private boolean watchingForStall;
@@ -84,10 +83,6 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   /** Returns what Armeria is to give the client's messages to. */
   StreamObserver<ClientMessage> start(Channel connection) {
     stream.start(connection);
-    if (caller().principal().role() == Role.AUDITOR) {
-      var pacing = new AuditPacing(sessions.committedSeqno(), System.nanoTime());
-      beforeSending = bytes -> pacing.beforeSending(connection, bytes, sessions.committedSeqno());
-    }
     callContext.whileReceiving(this::announceLeadership);
     flushSoon();
     return stream;
@@ -316,7 +311,6 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     if (hasOutput() && stream.isReady()) {
       ServerMessage message = nextMessage();
       sendingBytes = message.getSerializedSize();
-      beforeSending.accept(sendingBytes);
       stream.send(message);
     }
   }

@@ -104,10 +104,6 @@ public final class Sessions {
     open.forEach(session -> session.pushSignedHeadIfOwed(nowNanos));
   }
 
-  long committedSeqno() {
-    return replica.replicaStatus().committed().seqno();
-  }
-
   GateCounts gates() {
     return replica.writeFlow().gates();
   }
