@@ -44,3 +44,19 @@ and a fifth under `steady`, with no method above 7%. The rest was spent for each
 
 **The follower's gain is nearly all in serving clients.** The leader spends more on messages than in 0.2.0, as entries are twice as frequent, which is what shortens the median.
 Its relief thread was at work in all three runs, although one thread had carried this rate for 20 to 21 µs, and the two take 24. The store costs 2 µs more than in 0.2.0, which is the record's new index.
+
+## With cheaper messages, the new write buffer, record files and receipts, at `13847181`
+
+The commands are the same. The host withheld 91 s during the first runs of 0.2.0 and of `bulk`, and at most 14 s in the others.
+
+| Scenario | Excess p50; p99 in ms, or the rate | Leader | Busiest follower |
+| --- | --- | --- | --- |
+| `steady`, nodes of 0.2.0 | 10.5; 35, 9.8; 18, 9.4; 17 | 46, 45, 43 | 60, 57, 53 |
+| `steady` | 5.8; 12.4, 5.6; 11.4, 5.2; 11.0 | 35, 35, 32 | 40, 37, 36 |
+| The same with `--full` | 6.5; 15, 7.1; 84, 6.2; 13 | 35, 36, 33 | 42, 48, 43 |
+| `bulk`, release 0.2.0 | 224,000, 253,000, 213,000 | 14, 13, 16 | |
+| `bulk` | 263,000, 282,000, 301,000 | 11, 11, 11 | 17, 16, 15 |
+
+The leader's `core` now takes 18.5, with no relief thread. Drain, flush and index take 5.5, where 0.2.0's drain and flush take 8.1, and the receipts' tree adds 1.1.
+
+A follower's return after 200,000 missed writes had [once seemed slower](front-beat.md). With the start caches off for both releases, one pair on ten cores took 4.7 s against 4.8 for 0.2.0.

@@ -6,7 +6,6 @@ import io.netty.channel.Channel;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
-import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.flow.Gate;
@@ -23,7 +22,6 @@ import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TxReply;
 import java.time.Duration;
-import java.util.function.LongConsumer;
 
 /**
  * One session stream. It has one message in flight each way: replies that arrive meanwhile share
