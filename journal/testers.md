@@ -208,6 +208,12 @@ These runs did not exercise S3, drifting clocks, a real key service, a folder th
 **A question for separate machines:** do seven nodes at 40,000 writes a second lose anything when their unsynced writes are dropped? The record's files, the table writer and the rarer syncs are new.
 On one machine a power cut leaves the page cache intact, and a load that it can record fills no buffer.
 
+One run of `drill observe` at 87280180, on seven 4-core machines, lost nothing. All seven lost power twice, and one region once. Its 12.45 million writes were right, and the seven replicas agreed. The run still did not pass:
+
+- **One follower did not catch up within the drill's two minutes,** and did so only after the load had ended. Its host had taken a quarter of its processor time, which is the likely cause. The run was not repeated.
+- **Three of four banks' events had not reached the end** when the recorder stopped. Those that had come were exact. The streams had fallen behind a log of 1 GiB with no archive, and two requests got `TOO_OLD`.
+- The power cuts also cost the nodes the files of the record's index, which they built again.
+
 ## Leads that nobody has tried
 
 - Two warnings may alarm without cause. A new cluster's other nodes say for a second that the archive is not there, until its founder has begun it. And one node logged `Unexpected user event: ChannelOutputShutdownEvent` 15 times, for HTTP/1.1 connections that it closed.
