@@ -120,3 +120,10 @@ Three nodes on 10 cores, beside 8,000 ordinary writes a second, for 10 s each. O
 - **A filter for absent large keys.** RocksDB's look-ups are about a fifth of a row. But filling such a filter after a start would read every large value, since the Java binding cannot scan keys alone.
 - **A row that starts before the last has been sequenced.** A parked writer that got its turn in between would spoil the whole row.
 - **Windows in proportion to each bank's usual rate during a drain.** The largest bank would finish sooner, and the others later.
+
+## Sixteen more runs
+
+Seven nodes ran `bench contended --accounts 50000 --seconds 14 --check-rows 5 --no-digest` on one 32-core machine. No run found a violation.
+
+Seeds 8800 to 8809 ran at `65fad7bb` with 22 s of warm-up, and **all ten fell behind,** with an excess p99 of 6 to 83 s. The host withheld at least several cores throughout.
+Six ran at `b5bbc1a7` on a calm host, with 45 s of warm-up. Seeds 8802 and 8811 to 8815 had 63, **437**, 59, 69, 228 and 42 ms. Host and warm-up both changed, so neither alone is shown to be the cause.

@@ -72,3 +72,8 @@ The drills have a checker in Java, and `verify/` is a second one in Python. Remo
 
 `RollingUpgradeIT` once passed and then hung for good in its clean-up. It closed a node that had ended minutes before, and `Process.onExit` polled for that ID.
 The machine has only 32,768 IDs, and a thread of a running node had that one by then. Only a process that is alive is now waited for.
+
+## A hand-over that got no answer: open
+
+At `b5bbc1a7`, `ApplicationUpgradeIT` failed once, on a busy machine. Just after west-1 had restarted, `transfer-leader west-1` ended with "timed out: central-1 did not answer".
+The nodes' logs were not kept, and the cause is not known. Two suspects are new: the audit trail now wraps this request, and nodes that decide no commit sync less often.
