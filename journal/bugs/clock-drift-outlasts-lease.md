@@ -1,6 +1,6 @@
 # A leader whose monotonic clock runs over 1% slow may say Pending of a write that is already Invalid
 
-Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../../docs/guarantees.md#assumptions).
+Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../../docs/known-issues.md#assumptions).
 
 ## Found by
 

@@ -1,6 +1,6 @@
 # If every node's state was damaged and the logs were trimmed, only a backup or the archive helped
 
-Kind: loss. State: fixed where there is an archive, and otherwise an [assumption](../../docs/guarantees.md#assumptions).
+Kind: loss. State: fixed where there is an archive, and otherwise an [assumption](../../docs/known-issues.md#assumptions).
 
 **Found by** the model that mended [shared damage](shared-damage-empties-every-node.md).
 

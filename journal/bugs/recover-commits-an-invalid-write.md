@@ -2,7 +2,7 @@
 
 Kind: wrong answer. State: fixed, but for an assumption.
 
-**Since 0.3.0.** A head of the later term tells the two runs apart, so `recover` drops the entries that one of its [floors](../floors.md) refutes. With no head it keeps them, and lists them as in doubt; that case is an [assumption](../../docs/guarantees.md#assumptions). `LossyRecoverTest` asserts both.
+**Since 0.3.0.** A head of the later term tells the two runs apart, so `recover` drops the entries that one of its [floors](../floors.md) refutes. With no head it keeps them, and lists them as in doubt; that case is an [assumption](../../docs/known-issues.md#assumptions). `LossyRecoverTest` asserts both.
 
 **A head cannot always tell.** In disaster seed 186 at `23870f78`, term 3 undid 2.24 to 2.28. Then the disks went back, and elected a second leader of term 3, which appended 3.29 after them. The first term 3's head stopped it 35 ms later.
 Had it committed 3.29 in that time and then lost power, every disk would be the same. So `recover` keeps those entries and lists them as in doubt. The simulator called that a violation, and now allows it only where the log goes on in the head's term or a later one.

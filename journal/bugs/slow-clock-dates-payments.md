@@ -1,6 +1,6 @@
 # Two nodes that started beside one slow clock refused clients' request IDs, and dated payments an hour early
 
-Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../../docs/guarantees.md#assumptions).
+Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../../docs/known-issues.md#assumptions).
 
 **Found by** a model testing the clients on three real nodes, one of them down and one with a clock an hour slow.
 

@@ -1,4 +1,4 @@
-/** The mark for a test of an open bug. The README lists each such test under "Known issues". */
+/** The mark for a test of an open bug. docs/known-issues.md lists each such test. */
 @NullMarked
 package io.tidemark.known;
 

@@ -16,6 +16,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -26,6 +27,8 @@ class ManualTest {
   private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]*)(?:#([^)]*))?\\)");
   private static final Pattern CITED_TEST =
       Pattern.compile("`([A-Z]\\w+(?:Test|IT))(?:\\.(\\w+))?`");
+  private static final Pattern KNOWN_ISSUE =
+      Pattern.compile("(?ms)^ +@KnownIssue\\(.*?void (\\w+)\\(");
 
   @ParameterizedTest
   @MethodSource(PAGES)
@@ -60,8 +63,7 @@ class ManualTest {
   @ParameterizedTest
   @MethodSource(PAGES)
   void everyTestThatIsCitedExists(Page page) throws IOException {
-    var tests = new ArrayList<>(sources(Page.ROOT));
-    tests.addAll(sources(Page.ROOT.resolve("testing")));
+    List<Path> tests = allSources();
     for (MatchResult cited : CITED_TEST.matcher(page.prose()).results().toList()) {
       String name = cited.group(2) == null ? "class " + cited.group(1) : " " + cited.group(2) + "(";
       assertThat(tests)
@@ -70,6 +72,22 @@ class ManualTest {
           .withFailMessage("there is no %s", cited.group())
           .anyMatch(source -> source.contains(name));
     }
+  }
+
+  @Test
+  void theKnownIssuesCiteExactlyTheTestsThatAreExpectedToFail() throws IOException {
+    var marked = new ArrayList<String>();
+    for (Path file : allSources()) {
+      String type = file.getFileName().toString().replace(".java", "");
+      KNOWN_ISSUE
+          .matcher(Files.readString(file))
+          .results()
+          .forEach(test -> marked.add("`" + type + "." + test.group(1) + "`"));
+    }
+
+    assertThat(CITED_TEST.matcher(new Page("docs/known-issues.md").prose()).results())
+        .map(MatchResult::group)
+        .hasSameElementsAs(marked);
   }
 
   @ParameterizedTest
@@ -119,6 +137,12 @@ class ManualTest {
             .orElseThrow()
             .run(out, out, "-proc:none", "-cp", classPath, source.toString());
     assertThat(exitCode).as(errors.toString(StandardCharsets.UTF_8)).isZero();
+  }
+
+  private static List<Path> allSources() throws IOException {
+    var all = new ArrayList<>(sources(Page.ROOT));
+    all.addAll(sources(Page.ROOT.resolve("testing")));
+    return all;
   }
 
   /** The Java files of the projects directly under a folder. */
