@@ -34,7 +34,6 @@ public final class HeadHeaders {
   private static final Splitter LIST = Splitter.on(',').trimResults().omitEmptyStrings();
 
   private final GivenHeads given;
-  private final ShownHeads checks;
   private final ServiceRequestContext context;
   private final CallContext callContext;
   private final List<CarriedHead> shown;
@@ -44,7 +43,6 @@ public final class HeadHeaders {
   public HeadHeaders(Heads heads, ServiceRequestContext context) {
     this.context = context;
     given = heads.given();
-    checks = heads.shown();
     callContext = CallInterceptor.callContext(context);
     RequestHeaders headers = context.request().headers();
     if (headers.contains(UNSIGNED) || headers.contains(SIGNED)) {
@@ -63,13 +61,8 @@ public final class HeadHeaders {
 
   /** As {@link SingleRequest#run}, once the heads have passed. */
   public CompletableFuture<Reply> run(Request request, BiConsumer<ReplyChannel, Request> handler) {
-    Supplier<CompletableFuture<Reply>> run =
-        () ->
-            SingleRequest.run(
-                callContext, checks.atWatermarkIfNotCaughtUp(request, shown), handler);
-    return (ShownHeads.mustWait(request)
-            ? oncePassed(run)
-            : SingleRequest.run(callContext, request, handler))
+    Supplier<CompletableFuture<Reply>> run = () -> SingleRequest.run(callContext, request, handler);
+    return (ShownHeads.mustWait(request) ? oncePassed(run) : run.get())
         .handle(
             (reply, thrown) -> {
               answer(request.hasHead());

@@ -89,7 +89,7 @@ public final class SessionHeads {
   /** Runs the request, now or once the heads have passed, or fails it. */
   public void handle(Request request) {
     if (state == State.PASSED || !ShownHeads.mustWait(request)) {
-      run(request);
+      handler.accept(session, request);
     } else if (budget(request).tryTake(cost(request))) {
       held.add(request);
       if (state == State.FAILED) {
@@ -206,16 +206,10 @@ public final class SessionHeads {
           && !(refusal.code() == ErrorCode.UNAVAILABLE && heads.shown().isAboutACommit(request))) {
         refuse(request, refusal);
       } else if (!session.isGone()) {
-        run(request);
+        handler.accept(session, request);
       }
     }
     flushSoon.run();
-  }
-
-  private void run(Request request) {
-    boolean passed = state == State.PASSED;
-    handler.accept(
-        session, passed ? heads.shown().atWatermarkIfNotCaughtUp(request, shown) : request);
   }
 
   private void describe(List<Finding> findings, HeadsChecked.Builder checked) {

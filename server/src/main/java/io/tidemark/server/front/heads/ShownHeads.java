@@ -17,10 +17,8 @@ import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.front.admission.IdentityBudget;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.wire.Wire;
-import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Version;
-import io.tidemark.wire.v1.View;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -76,37 +74,6 @@ public final class ShownHeads {
     return named.getSeqno() > 0
         && named.getTerm() > 0
         && replica.replicaStatus().finalStatus(Wire.txId(named)) == TxStatus.COMMITTED;
-  }
-
-  /**
-   * Lets a node that has restarted without a majority serve a committed read, by naming its
-   * watermark. It cannot know that it never showed a later version, perhaps from another machine.
-   * But it does know that this client saw none, since it holds the head of the client's last reply.
-   *
-   * @param passed the heads that the client has shown, none of which the node lacks
-   */
-  Request atWatermarkIfNotCaughtUp(Request request, List<CarriedHead> passed) {
-    ReplicaStatus status = replica.replicaStatus();
-    if (status.serving() || !status.trusted() || passed.stream().allMatch(CarriedHead::isSigned)) {
-      return request;
-    }
-    Request.Builder named = request.toBuilder();
-    ReadOptions.Builder options =
-        switch (request.getOperationCase()) {
-          case GET -> named.getGetBuilder().getOptionsBuilder();
-          case SCAN -> named.getScanBuilder().getOptionsBuilder();
-          case INDEX -> named.getIndexBuilder().getOptionsBuilder();
-          case QUERY -> named.getQueryBuilder().getOptionsBuilder();
-          default -> ReadOptions.newBuilder();
-        };
-    boolean holdsAll =
-        options.getAfter().getSeqno() <= status.committed().seqno()
-            && passed.stream()
-                .allMatch(each -> status.finalStatus(each.head().id()) == TxStatus.COMMITTED);
-    if (holdsAll && options.getView() == View.VIEW_COMMITTED && !options.hasAt()) {
-      options.setAt(Wire.version(status.committed()));
-    }
-    return named.build();
   }
 
   static List<CarriedHead> parse(List<String> tokens) {

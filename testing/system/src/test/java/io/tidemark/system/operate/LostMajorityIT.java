@@ -63,12 +63,12 @@ class LostMajorityIT {
   }
 
   @Test
-  void aPlannedRebootNeedsNoOperatorAndALoneSurvivorServesItsClient() throws IOException {
+  void aPlannedRebootNeedsNoOperatorAndALoneSurvivorServesOnlyNamedVersions() throws IOException {
     var shell = new Shell(folder);
     try (LocalCluster cluster =
         LocalCluster.options().voters(3).small().folder(folder.resolve("c")).start()) {
       cluster.powerOff("west-1");
-      shell.ok("tidemark put --dir c notes k first");
+      String id = shell.ok("tidemark put --dir c notes k first").strip().split(" ", -1)[0];
       Await.until(
           "east-1 to miss west-1",
           Duration.ofMinutes(1),
@@ -82,7 +82,10 @@ class LostMajorityIT {
       cluster.process("east-1").kill();
       cluster.powerOff("central-1");
       cluster.start(List.of("east-1"));
-      shell.eventually("tidemark get --dir c notes k --view committed --timeout 2", "first");
+      String get = "tidemark get --dir c notes k --timeout 2";
+      shell.eventually(get + " --at " + id, "first");
+      // The node holds this client's head, but may have shown another client a later version.
+      assertThat(shell.run(get + " --view committed").output()).contains("UNAVAILABLE");
     }
   }
 
