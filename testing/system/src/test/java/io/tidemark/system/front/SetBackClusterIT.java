@@ -76,10 +76,12 @@ class SetBackClusterIT {
     takeImage(resumed);
     cluster.nodes().awaitHealthy(List.of(holder, resumed));
 
-    try (TidemarkClient client = client().build()) {
+    // A silent node is known to hold only what it has signed, so no other node may sign a head here.
+    try (TidemarkClient client = clientOf(List.of(holder)).build()) {
       String paid =
           shell.ok("tidemark put notes payment paid --dir c --node " + holder).split(" ", 2)[0];
       assertThat(client.status(TxId.parse(paid))).isEqualTo(TxStatus.COMMITTED);
+      awaitSignedHeadInFile("tidemark tx --dir c --node %s %s".formatted(holder, paid));
       cluster.process(holder).kill();
       putImageBack(resumed);
       // Apart until each has been shown a head, so that the test need not race their election.
@@ -98,6 +100,9 @@ class SetBackClusterIT {
       cluster.start(List.of(holder));
       cluster.nodes().awaitHealthy(all);
       assertThat(client.status(TxId.parse(paid))).isEqualTo(TxStatus.COMMITTED);
+      try (TidemarkClient moved = clientOf(others).heads(client.heads()).build()) {
+        assertThat(moved.status(TxId.parse(paid))).isEqualTo(TxStatus.COMMITTED);
+      }
       assertThat(shell.ok("tidemark get notes payment --dir c --node " + resumed))
           .startsWith("paid");
       assertThat(shell.ok("tidemark status --dir c")).doesNotContain("Missing");
@@ -121,7 +126,7 @@ class SetBackClusterIT {
       kept = KeptHeads.parse(client.heads().toString());
     }
     HttpResponse<String> heads = get("/v1/head");
-    shell.ok("tidemark tx --dir c " + paid);
+    awaitSignedHeadInFile("tidemark tx --dir c " + paid);
 
     for (String node : all) {
       putImageBack(node);
@@ -199,6 +204,14 @@ class SetBackClusterIT {
     }
   }
 
+  /** A command waits only half a second for a signature, and otherwise leaves it to the next. */
+  private void awaitSignedHeadInFile(String command) throws IOException {
+    Path file = folder.resolve("c").resolve(cluster.file().cluster() + ".heads");
+    do {
+      shell.ok(command);
+    } while (KeptHeads.parse(Files.readString(file)).awaitsSignature());
+  }
+
   private void awaitStopped(List<String> nodes) {
     for (String node : nodes) {
       Await.until(
@@ -257,12 +270,16 @@ class SetBackClusterIT {
   }
 
   private ClientBuilder client() {
+    return clientOf(all);
+  }
+
+  private ClientBuilder clientOf(List<String> nodes) {
     ClusterFile file = cluster.file();
     ClientBuilder builder =
         TidemarkClient.builder()
             .identity(
                 Path.of(file.ca()), Path.of(file.admin().cert()), Path.of(file.admin().key()));
-    all.forEach(node -> builder.node(node, file.node(node).url().toString()));
+    nodes.forEach(node -> builder.node(node, file.node(node).url().toString()));
     return builder;
   }
 }
