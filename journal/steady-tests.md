@@ -73,7 +73,27 @@ The drills have a checker in Java, and `verify/` is a second one in Python. Remo
 `RollingUpgradeIT` once passed and then hung for good in its clean-up. It closed a node that had ended minutes before, and `Process.onExit` polled for that ID.
 The machine has only 32,768 IDs, and a thread of a running node had that one by then. Only a process that is alive is now waited for.
 
-## A hand-over that got no answer: open
+## A hand-over to a node that had just started
 
-At `b5bbc1a7`, `ApplicationUpgradeIT` failed once, on a busy machine. Just after west-1 had restarted, `transfer-leader west-1` ended with "timed out: central-1 did not answer".
-The nodes' logs were not kept, and the cause is not known. Two suspects are new: the audit trail now wraps this request, and nodes that decide no commit sync less often.
+At `b5bbc1a7`, `ApplicationUpgradeIT` failed once. Just after west-1 had restarted, `transfer-leader west-1` ended with "timed out: central-1 did not answer".
+
+The fault was the product's. For one lease after its start, a node neither stands nor votes, because its last process may have backed a lease. The leader did not know that.
+It sent its hand-over and stepped down, the successor ignored it, and the cluster had no leader until an ordinary election, which another node could win.
+Test clusters have a lease of 2 s, so a quick command could fall into that time. In the simulator, `HandOverTest` showed the failure with three, five and seven nodes.
+
+| Guess or option | Verdict |
+| --- | --- |
+| The audit trail, rarer syncs, or the wait for a warm successor | Wrong guesses. The trail holds a request for at most 2 s, and only a node that is 20,000 versions behind counts as cold |
+| The leader waits a lease after it hears of a new boot ID | Built, and all three cases still failed. A process that resumes from its witness keeps its boot ID |
+| The successor stands at once | Not tried, as it would change a rule that safety rests on |
+| Each acknowledgement says whether its sender has just started | Kept. Such a node is not chosen yet, and an operator's request waits until no voter says so. Writes go on meanwhile |
+
+Release 0.2.0 neither sends nor reads that field, so a mixed cluster can still lose a hand-over in this way.
+
+## A holder that nobody could name
+
+`SetBackClusterIT` once found "Missing 1.3, held by no node that answers", where it expected the name of the leader that it had killed.
+A silent node is known to hold a commit only if it signed the head that proves it. The test's Java client talked to all nodes, so its head could be
+signed by the very node that was then set back. And `put` waits only half a second for the leader's signature. `status` was right in both cases.
+
+Until the kill, the client now talks to the holder alone, and the test waits until the command's file has a signed head. The cause was read from the code, and was not reproduced.

@@ -197,6 +197,12 @@ public final class LeaderTransfer {
     if (requested == null || now >= requestedUntil || !isWorthAPause(requested, now)) {
       return false;
     }
+    // The successor may need the vote of a member that has just started, and it comes within a
+    // lease.
+    if (followers.all().stream()
+        .anyMatch(f -> f.isVoter() && f.justStarted() && f.heardWithin(timing.lease(), now))) {
+      return false;
+    }
     begin(requested, Cause.OPERATOR, "an operator asked", now);
     return true;
   }

@@ -131,6 +131,7 @@ public sealed interface Message {
    * @param applied how much of its log its store shows
    * @param stalled whether its disk has stopped taking writes
    * @param stopping whether it is about to stop, and so must not be handed the lead
+   * @param justStarted whether it would ignore a hand-over, as its last process may back a lease
    * @param slow whether its disk, processor or storage engine has often been slow of late
    * @param proposalsQueue whether its proposals queue on their way to the leader
    * @param archived what it knows of the archive, while a member may still run release 0.2.0
@@ -148,6 +149,7 @@ public sealed interface Message {
       long applied,
       boolean stalled,
       boolean stopping,
+      boolean justStarted,
       boolean slow,
       boolean proposalsQueue,
       @Nullable Archived archived,

@@ -219,6 +219,11 @@ public final class Progress {
     return latest != null && latest.stopping();
   }
 
+  /** Whether it has started so lately that it would neither stand for election nor vote. */
+  public boolean justStarted() {
+    return latest != null && latest.justStarted();
+  }
+
   /** Whether its disk and its store both work, and are less than a lease behind. */
   public boolean hasCaughtUp(long now) {
     return keepsUp(timing.lease(), now) && applyLag.behindFor(now) < timing.lease() && !stalled();
@@ -228,6 +233,7 @@ public final class Progress {
   public boolean couldLead(long now) {
     return isVoter()
         && !stopping()
+        && !justStarted()
         && hasCaughtUp(now)
         && now - coldAt >= WARMING_LEASES * timing.lease();
   }
@@ -237,6 +243,7 @@ public final class Progress {
     return isVoter()
         && confirmed()
         && !stopping()
+        && !justStarted()
         && !stalled()
         && watermarkLag.behindFor(now) < timing.diskStall();
   }

@@ -270,6 +270,7 @@ public final class Follower implements RaftRole {
             health.applied(),
             health.stalled(),
             health.stopping(),
+            state.justStarted(now),
             health.isOftenSlow(),
             health.proposalsQueue(),
             log.keepsHeads() ? null : archived(),

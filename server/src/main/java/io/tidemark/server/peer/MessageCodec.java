@@ -233,6 +233,7 @@ public final class MessageCodec {
             .setApplied(m.applied())
             .setStalled(m.stalled())
             .setStopping(m.stopping())
+            .setJustStarted(m.justStarted())
             .setSlow(m.slow())
             .setProposalsQueue(m.proposalsQueue());
     Archived archived = m.archived();
@@ -268,6 +269,7 @@ public final class MessageCodec {
         natural(m.getApplied()),
         m.getStalled(),
         m.getStopping(),
+        m.getJustStarted(),
         m.getSlow(),
         m.getProposalsQueue(),
         m.hasArchiveEnd()

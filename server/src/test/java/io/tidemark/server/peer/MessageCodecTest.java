@@ -81,6 +81,7 @@ class MessageCodecTest {
               true,
               true,
               true,
+              true,
               new Message.Archived(new TxId(4, 37), false),
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),

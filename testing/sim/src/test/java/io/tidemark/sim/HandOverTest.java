@@ -121,6 +121,26 @@ class HandOverTest {
     assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
   }
 
+  /** For one lease after its start, a node neither stands for election nor votes. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 7})
+  void anOperatorCanHandOverToANodeThatHasJustRestarted(int voters) {
+    var s = new Scenario(voters);
+    s.run(ofSeconds(5));
+    Machine old = s.leader();
+    Machine next = voters == 3 ? s.allBut(old).getFirst() : neighbourOf(s, old);
+    long term = s.term();
+    next.stopCleanly();
+    next.start();
+    s.await("its lease", () -> next.running().service().hasLease());
+
+    var transfer = old.running().service().transferLeadership(next.name());
+    s.await("an answer", transfer::isDone);
+
+    assertThat(transfer).isCompletedWithValue(next.name());
+    assertThat(s.term()).isEqualTo(term + 1);
+  }
+
   private static Machine neighbourOf(Scenario s, Machine machine) {
     return s.region(Profile.regionOf(machine.name())).stream()
         .filter(other -> !other.equals(machine))
