@@ -32,11 +32,13 @@
         <include>examples/*/pom.xml</include>
         <include>examples/*/src/**</include>
         <include>CHANGELOG.md</include>
-        <include>README.md</include>
       </includes>
     </fileSet>
   </fileSets>
   <files>
+    <file>
+      <source>src/assembly/README.md</source>
+    </file>
     <file>
       <source>${project.build.directory}/trimmed-libraries.jar</source>
       <outputDirectory>lib</outputDirectory>

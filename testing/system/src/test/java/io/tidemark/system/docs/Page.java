@@ -19,10 +19,10 @@ public record Page(String name) {
   record Block(String language, String text) {}
 
   static List<Page> all() throws IOException {
-    try (Stream<Path> docs = Files.list(ROOT.resolve("docs"))) {
+    try (Stream<Path> docs = Files.walk(ROOT.resolve("docs"))) {
       return Stream.concat(
               Stream.of("README.md", "CHANGELOG.md", "ycsb/README.md"),
-              docs.map(file -> "docs/" + file.getFileName())
+              docs.map(file -> ROOT.relativize(file).toString())
                   .filter(n -> n.endsWith(".md"))
                   .sorted())
           .map(Page::new)

@@ -15,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +35,9 @@ class ArchiveIT {
   private static final String BARE =
       "env -i TIDEMARK_CACHE=off PATH=\"$PWD/tools\" JAVA_HOME=\"$PWD/jre\""
           + " TIDEMARK_JAVA_OPTIONS=\"$TIDEMARK_JAVA_OPTIONS\" ";
+
+  private static final Pattern LINKED_FILE = Pattern.compile("]\\((?!https?:)([^)#]+)");
+  private static final Pattern SCRIPT = Pattern.compile("\\bbin/[\\w-]+");
 
   @TempDir static Path folder;
   private static Shell shell;
@@ -72,6 +77,25 @@ class ArchiveIT {
     assertThat(home.resolve("conf/tidemark.service")).isNotEmptyFile();
     assertThat(home.resolve("lib"))
         .isDirectoryNotContaining("regex:.*/(junit|archunit|htrace|tidemark-(ycsb|sim))[^/]*");
+  }
+
+  @Test
+  void itsManualLinksOnlyToFilesThatItHolds() throws IOException {
+    try (Stream<Path> files = Files.walk(folder.resolve("opt dir"))) {
+      for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
+        assertThat(LINKED_FILE.matcher(Files.readString(page)).results())
+            .allSatisfy(link -> assertThat(page.resolveSibling(link.group(1))).exists());
+      }
+    }
+  }
+
+  @Test
+  void itsReadmeNamesOnlyScriptsThatItHolds() throws IOException {
+    Path readme = folder.resolve("opt dir/README.md");
+
+    assertThat(SCRIPT.matcher(Files.readString(readme)).results())
+        .isNotEmpty()
+        .allSatisfy(script -> assertThat(readme.resolveSibling(script.group())).isExecutable());
   }
 
   @Test
