@@ -36,7 +36,7 @@ public record LocalFounding(List<NodeConfig> nodes) {
     var disks = new TreeMap<String, String>();
     nodes.forEach(node -> disks.put(node.name(), relabel(node).id()));
     var order =
-        new FoundingOrder(nodes.getFirst().lineage(), Membership.HEADS_PROTOCOL, disks, restore);
+        new FoundingOrder(nodes.getFirst().lineage(), Membership.NEWEST_PROTOCOL, disks, restore);
     for (NodeConfig node : nodes) {
       try (DataFolder data = open(node)) {
         var file = new DiskLabelFile(data);

@@ -118,7 +118,7 @@ public final class RemoteFounding {
                 + " folder, run 'tidemark restore' on its machine, and start it");
       }
     }
-    return new FoundingOrder(any.lineage(), Membership.HEADS_PROTOCOL, ids, restore);
+    return new FoundingOrder(any.lineage(), Membership.NEWEST_PROTOCOL, ids, restore);
   }
 
   private static @Nullable Restore restoreOn(Map<String, FoundReply> disks) {

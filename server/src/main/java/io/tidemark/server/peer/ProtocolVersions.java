@@ -1,11 +1,13 @@
 package io.tidemark.server.peer;
 
+import io.tidemark.log.Membership;
 import java.net.ProtocolException;
 
 /** The versions of the peer protocol that a node speaks. Release 0.1.0 spoke only version 3. */
 public record ProtocolVersions(int oldest, int newest) {
   /** This build's. A release keeps the previous one's newest, so that the upgrade can roll. */
-  public static final ProtocolVersions SPOKEN = new ProtocolVersions(7, 8);
+  public static final ProtocolVersions SPOKEN =
+      new ProtocolVersions(Membership.FIRST_PROTOCOL, Membership.NEWEST_PROTOCOL);
 
   /** The newest version that both speak. */
   int agreeWith(ProtocolVersions theirs) throws ProtocolException {

@@ -71,7 +71,7 @@ final class Machine {
   private boolean folderIsCopy;
   private int disksMade;
   private ArchiveEvidence archive = ArchiveEvidence.NONE;
-  private int protocol = Membership.HEADS_PROTOCOL;
+  private int protocol = Membership.NEWEST_PROTOCOL;
 
   /** What a scenario has told this machine of where the leader should be. */
   LeadPreference leadPreference = LeadPreference.NONE;

@@ -1,6 +1,6 @@
 package io.tidemark.sim;
 
-import static io.tidemark.log.Membership.HEADS_PROTOCOL;
+import static io.tidemark.log.Membership.NEWEST_PROTOCOL;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 /** A cluster of this release and a later one, which speaks one more version of the protocol. */
 class UpgradeTest {
-  private static final int NEXT = HEADS_PROTOCOL + 1;
+  private static final int NEXT = NEWEST_PROTOCOL + 1;
 
   private final Scenario s = new Scenario(5);
 
@@ -32,7 +32,7 @@ class UpgradeTest {
     install(s.allBut(last), NEXT);
     last.kill();
     s.run(ofSeconds(3));
-    assertThat(mark()).isEqualTo(HEADS_PROTOCOL);
+    assertThat(mark()).isEqualTo(NEWEST_PROTOCOL);
 
     install(List.of(last), NEXT);
     assertThat(mark()).isEqualTo(NEXT);
@@ -43,9 +43,9 @@ class UpgradeTest {
   void anUpgradeCanBeRolledBackUntilTheMark() {
     List<Machine> some = s.allBut(s.machine("west-1"));
     install(some, NEXT);
-    install(some, HEADS_PROTOCOL);
+    install(some, NEWEST_PROTOCOL);
 
-    assertThat(mark()).isEqualTo(HEADS_PROTOCOL);
+    assertThat(mark()).isEqualTo(NEWEST_PROTOCOL);
     s.healAndSettle();
   }
 
@@ -53,7 +53,7 @@ class UpgradeTest {
   void afterTheMarkAnEarlierReleaseStopsAndSaysWhy() {
     install(s.cluster.machines(), NEXT);
 
-    assertThatThrownBy(() -> install(List.of(s.machine("west-1")), HEADS_PROTOCOL))
+    assertThatThrownBy(() -> install(List.of(s.machine("west-1")), NEWEST_PROTOCOL))
         .hasStackTraceContaining("the cluster has moved to protocol " + NEXT);
   }
 }

@@ -206,7 +206,7 @@ class FoundIT {
       disks.put(
           node, Await.value("a label", Duration.ofMinutes(2), () -> DiskLabelFile.peek(data)).id());
     }
-    return new FoundingOrder(prod().authority().cluster(), Membership.HEADS_PROTOCOL, disks, null);
+    return new FoundingOrder(prod().authority().cluster(), Membership.NEWEST_PROTOCOL, disks, null);
   }
 
   private void deliver(FoundingOrder order, CertificateAuthority signer) throws IOException {

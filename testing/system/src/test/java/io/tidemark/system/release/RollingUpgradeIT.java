@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Timeout(900)
 class RollingUpgradeIT {
-  private static final String MARK = "moves the cluster to protocol " + Membership.HEADS_PROTOCOL;
+  private static final String MARK = "moves the cluster to protocol " + Membership.NEWEST_PROTOCOL;
   private static final String FIRST = "east-1";
   private static final String SECOND = "east-2";
   private static final String LAST = "east-3";
