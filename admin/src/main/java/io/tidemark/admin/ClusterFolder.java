@@ -76,7 +76,7 @@ public final class ClusterFolder {
    */
   public static ClusterFolder openOrCreate(Path folder) throws IOException {
     Path certs = folder.resolve(CERTS);
-    if (!Files.exists(certs.resolve("ca.pem"))) {
+    if (Files.notExists(certs.resolve("ca.pem"))) {
       for (String key : List.of("ca.key", "admin.key")) {
         if (Files.exists(certs.resolve(key))) {
           throw new IOException(
@@ -114,7 +114,7 @@ public final class ClusterFolder {
     requireRevocationsKnown(_ -> true);
     saveNew(CertificateAuthority.create(authority.cluster()), folder.resolve(CERTS));
     Path key = Path.of(CERTS, ArchiveKey.FILE_NAME);
-    if (Files.exists(root.resolve(key))) {
+    if (!Files.notExists(root.resolve(key))) {
       ArchiveKey.read(root.resolve(key)).write(folder.resolve(key));
     }
     ClusterFolder renewed = open(folder);
@@ -148,7 +148,7 @@ public final class ClusterFolder {
     Path revoked = Files.createDirectories(copy.resolve(REVOKED));
     for (NodeConfig node : configs()) {
       Path cert = tls(node.name()).cert();
-      if (Files.exists(cert)) {
+      if (!Files.notExists(cert)) {
         Files.copy(
             cert,
             revoked.resolve(Identity.read(cert).serial() + ".pem"),
@@ -285,7 +285,7 @@ public final class ClusterFolder {
   private static List<Identity> revokedCopies(Path folder) throws IOException {
     List<Identity> identities = new ArrayList<>();
     Path copies = folder.resolve(CERTS).resolve(REVOKED);
-    if (Files.isDirectory(copies)) {
+    if (!Files.notExists(copies)) {
       try (var files = Files.newDirectoryStream(copies, "*.pem")) {
         for (Path file : files) {
           identities.add(Identity.read(file));
@@ -301,9 +301,13 @@ public final class ClusterFolder {
   }
 
   private static List<String> linesOf(Path file) throws IOException {
-    return Files.exists(file)
-        ? Files.readString(file).lines().map(String::strip).filter(line -> !line.isEmpty()).toList()
-        : List.of();
+    return Files.notExists(file)
+        ? List.of()
+        : Files.readString(file)
+            .lines()
+            .map(String::strip)
+            .filter(line -> !line.isEmpty())
+            .toList();
   }
 
   /** Where a node's copy of the archive's key lies. {@link #write} puts it there. */
@@ -434,7 +438,7 @@ public final class ClusterFolder {
     }
     if (config.archive() != null && !Files.exists(archiveKey(config.name()))) {
       Path key = root.resolve(CERTS).resolve(ArchiveKey.FILE_NAME);
-      if (!Files.exists(key)) {
+      if (Files.notExists(key)) {
         ArchiveKey.generate().write(key);
       }
       ArchiveKey.read(key).write(archiveKey(config.name()));

@@ -28,7 +28,7 @@ public record FolderKeyrings(ClusterFolder folder) {
   public Map<String, Keyring> read() throws IOException {
     Map<String, Keyring> rings = new TreeMap<>();
     for (String name : List.of(ArchiveKey.FILE_NAME, EncryptedBackup.KEYRING_NAME)) {
-      if (Files.exists(file(name)) && !ArchiveKey.isAClients(file(name))) {
+      if (!Files.notExists(file(name)) && !ArchiveKey.isAClients(file(name))) {
         rings.put(name, Keyring.read(file(name)));
       }
     }
@@ -40,7 +40,7 @@ public record FolderKeyrings(ClusterFolder folder) {
     Path own = file(EncryptedBackup.KEYRING_NAME);
     if (Files.notExists(own)) {
       Path parents = parent == null ? own : parent.caFile().resolveSibling(own.getFileName());
-      (Files.exists(parents) ? Keyring.read(parents) : Keyring.generate()).write(own);
+      (Files.notExists(parents) ? Keyring.generate() : Keyring.read(parents)).write(own);
     }
   }
 
@@ -88,7 +88,7 @@ public record FolderKeyrings(ClusterFolder folder) {
     }
     for (NodeConfig node : nodes) {
       Path copy = folder.configFile(node.name()).resolveSibling(name);
-      if (Files.exists(copy)) {
+      if (!Files.notExists(copy)) {
         if (!ring.continues(Keyring.read(copy))) {
           throw new IOException(
               "%s has a key that %s lacks, and so was left alone".formatted(copy, file(name)));

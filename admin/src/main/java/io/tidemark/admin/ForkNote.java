@@ -24,7 +24,7 @@ public final class ForkNote {
   /** The noted term, or 0 if there is no note. A damaged note may have named any term. */
   public static long termIn(Path folder) throws IOException {
     Path file = folder.resolve(FILE_NAME);
-    if (!Files.isRegularFile(file)) {
+    if (Files.notExists(file)) {
       return 0;
     }
     Long term = Longs.tryParse(Files.readString(file, ISO_8859_1).strip());

@@ -114,7 +114,7 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
 
   /** Who signed the export, or null if it is from before signatures. Throws if it was changed. */
   @Nullable Provenance provenanceIn(Path folder, Signers signers) throws IOException {
-    if (!Files.isRegularFile(folder.resolve(SIGNATURE))) {
+    if (Files.notExists(folder.resolve(SIGNATURE))) {
       signers.judgeUnsigned(scope.cluster, scope.at);
       return null;
     }

@@ -111,8 +111,8 @@ final class ArchiveMoveCommand extends ClientCommand {
       var moved = new Moved(url, move.copied(), move.damaged(), toRestart);
       print(moved, () -> text(moved, folder));
       reportAct("archive_move", Map.of("to", url.toString(), "lost", String.valueOf(isLost)));
+      return moved.damaged.isEmpty() ? Exit.OK : Exit.INCOMPLETE;
     }
-    return Exit.OK;
   }
 
   /**
@@ -208,6 +208,11 @@ final class ArchiveMoveCommand extends ClientCommand {
         new StringBuilder(
             "The archive is now %s. %,d objects were copied.".formatted(moved.url, moved.copied));
     moved.damaged.forEach(name -> text.append("%nDamaged, and left out: %s".formatted(name)));
+    if (!moved.damaged.isEmpty()) {
+      text.append(
+          "%nKeep the old place. If those can be read again, there or in a copy, fetch them with --from."
+              .formatted());
+    }
     if (!moved.toRestart.isEmpty()) {
       text.append(
           ("%nCopy node.toml and archive.key from %s to each of %s, and restart them in turn."

@@ -57,7 +57,7 @@ public record Archive(
   private static final int FEW = 16;
   static final long LAST_SEQNO = 999_999_999_999_999_999L;
   private static final Pattern CHUNK = Pattern.compile(".*/([0-9]{18})-([0-9]{18})");
-  private static final Pattern INCARNATION = Pattern.compile("([0-9]{15})/.*");
+  private static final Pattern INCARNATION = Pattern.compile("[0-9]{15}");
 
   /** The sequence numbers that a chunk's name claims, both included. */
   record Span(long first, long last) {}
@@ -98,17 +98,10 @@ public record Archive(
 
   /** The incarnations that have written here, oldest first. */
   List<Long> incarnations() throws IOException {
-    List<Long> found = new ArrayList<>();
-    String root = cluster + "/";
-    for (List<String> next = store.list(root, "", 1); !next.isEmpty(); ) {
-      String name = next.getFirst().substring(root.length());
-      var matcher = INCARNATION.matcher(name);
-      if (matcher.matches()) {
-        found.add(Long.parseLong(matcher.group(1)));
-      }
-      next = store.list(root, root + name.replaceFirst("/.*", "/~"), 1);
-    }
-    return found;
+    return store.folders(cluster + "/").stream()
+        .filter(INCARNATION.asMatchPredicate())
+        .map(Long::valueOf)
+        .toList();
   }
 
   /** The highest term that any incarnation has archived. */
@@ -182,6 +175,20 @@ public record Archive(
       }
       throw damage;
     }
+  }
+
+  boolean hasWhole(String name) throws IOException {
+    try {
+      var _ = contentOf(name);
+      return true;
+    } catch (DamagedObjectException | NoSuchFileException _) {
+      return false;
+    }
+  }
+
+  boolean lists(String name) throws IOException {
+    String folder = name.substring(0, name.lastIndexOf('/') + 1);
+    return store.list(folder, name.replaceFirst(".$", ""), PAGE).contains(name);
   }
 
   private String sparesOf(String name) {

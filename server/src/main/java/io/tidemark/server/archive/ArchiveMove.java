@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -38,13 +39,31 @@ public final class ArchiveMove {
     void await() throws IOException;
   }
 
+  private enum Outcome {
+    COPIED,
+    NOT_NEEDED,
+    DAMAGED
+  }
+
+  /**
+   * The only folders that are not copied. The new place gets its own claim and identity, a spare is
+   * copied under the name that it stands in for, and a token is of no use afterwards.
+   */
+  private static final Set<String> NOT_COPIED = Set.of("key", "identity", "spare", "tokens");
+
+  /** These vouch for other objects, and so are copied after them. */
+  private static final List<String> COPIED_LAST = List.of("state", "checked", "index");
+
   private final Archive target;
   private final Cluster cluster;
   private final AtOnce atOnce;
   private final Consumer<String> progress;
-  private final List<String> damaged = new ArrayList<>();
+  private final Set<String> damaged = new TreeSet<>();
   private final String attempt;
   private long copied;
+
+  /** Whether all that the new place had of the old one's has been read there, and is whole. */
+  private boolean hasReadTarget;
 
   /** Contacts nothing yet. The progress is told of each object. */
   public ArchiveMove(Archive target, Cluster cluster, AtOnce atOnce, Consumer<String> progress) {
@@ -62,7 +81,7 @@ public final class ArchiveMove {
 
   /** The objects of the old place that are damaged, and so were left out. */
   public List<String> damaged() {
-    return damaged.stream().distinct().toList();
+    return List.copyOf(damaged);
   }
 
   /**
@@ -103,6 +122,7 @@ public final class ArchiveMove {
     if (isOwn) {
       new Succession(source, old).leaveFor(newUrl);
       pause.await();
+      hasReadTarget = true;
       copyAll(source, true);
     }
     for (ArchiveIdentity.Entry record : old.records()) {
@@ -173,29 +193,34 @@ public final class ArchiveMove {
     }
   }
 
-  /** Retired rows go first. Whatever vouches for other objects goes after them. */
+  /** It goes by the folders that are there, so that none is forgotten. */
   private void copyAll(Archive source, boolean isOwn) throws IOException {
     long own = source.incarnation();
     long kept = isOwn ? keptThrough(source) : Long.MAX_VALUE;
-    List<Long> incarnations =
-        source.incarnations().stream()
-            .filter(each -> each < own || (isOwn && each == own))
-            .toList();
-    for (String kind : List.of("appends", "announced", "log", "pieces", "state", "checked")) {
-      for (long incarnation : incarnations) {
-        boolean isWhole = incarnation < own || kept == Long.MAX_VALUE || kind.equals("pieces");
-        copy(
-            source,
-            source.in(incarnation).folder(kind),
-            name -> isWhole || seqnoOf(source, name).filter(at -> at <= kept).isPresent());
+    List<String> shared = new ArrayList<>(foldersToCopy(source, source.cluster() + "/"));
+    for (long incarnation : source.incarnations()) {
+      String root = source.in(incarnation).root();
+      shared.remove(root);
+      if (incarnation < own || (isOwn && incarnation == own)) {
+        for (String folder : foldersToCopy(source, root)) {
+          copy(
+              source,
+              folder,
+              name -> incarnation < own || seqnoOf(source, name).orElse(0L) <= kept);
+        }
       }
     }
-    for (String kind : ArchivedIndex.FOLDERS) {
-      for (long incarnation : incarnations) {
-        copy(source, source.in(incarnation).folder(kind), _ -> true);
-      }
+    for (String folder : shared) {
+      copy(source, folder, _ -> true);
     }
-    copy(source, source.revocationFolder(), _ -> true);
+  }
+
+  private static List<String> foldersToCopy(Archive source, String parent) throws IOException {
+    return source.store().folders(parent).stream()
+        .filter(kind -> !NOT_COPIED.contains(kind))
+        .sorted(Comparator.comparingInt(COPIED_LAST::indexOf))
+        .map(kind -> parent + kind + "/")
+        .toList();
   }
 
   /** After a recovery, the archive's last chunks may hold commits that the cluster gave up. */
@@ -238,16 +263,20 @@ public final class ArchiveMove {
         folder,
         names ->
             atOnce.forEach(
-                lacking(folder, names).stream().filter(isWanted).toList(),
+                (hasReadTarget ? lacking(folder, names) : names).stream().filter(isWanted).toList(),
                 name -> copy(source, name),
-                (name, isSound) -> {
-                  if (isSound) {
-                    progress.accept(
-                        "Copied %,d objects, the last being %s".formatted(++copied, name));
-                  } else {
-                    damaged.add(name);
-                  }
-                }));
+                this::note));
+  }
+
+  private void note(String name, Outcome outcome) {
+    if (outcome == Outcome.DAMAGED) {
+      damaged.add(name);
+    } else {
+      damaged.remove(name);
+    }
+    if (outcome == Outcome.COPIED) {
+      progress.accept("Copied %,d objects, the last being %s".formatted(++copied, name));
+    }
   }
 
   /** Those of these sorted names that the new place does not have. */
@@ -265,24 +294,26 @@ public final class ArchiveMove {
     return lacking;
   }
 
-  /** False if the original is damaged. */
-  private boolean copy(Archive source, String name) throws IOException {
+  private Outcome copy(Archive source, String name) throws IOException {
+    if (target.hasWhole(name)) {
+      return Outcome.NOT_NEEDED;
+    }
     ArchiveKey.Content content;
     try {
       content = source.contentOf(name);
     } catch (DamagedObjectException _) {
-      return false;
+      return Outcome.DAMAGED;
     } catch (NoSuchFileException _) {
-      return true; // The retention has deleted it.
+      // Unless it is still listed, the retention has deleted it.
+      return source.lists(name) ? Outcome.DAMAGED : Outcome.NOT_NEEDED;
     }
     for (int tries = 1; ; tries++) {
       target.put(name, content);
       try {
         var _ = target.get(name);
-        return true;
+        return Outcome.COPIED;
       } catch (DamagedObjectException e) {
         if (tries == 3) {
-          target.store().delete(name); // The next attempt would take it for copied.
           throw e;
         }
       }

@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.MoreFiles;
 import io.tidemark.log.disk.FileDisk;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,15 +15,21 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.UUID;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 
-/** Objects as files. */
+/** Objects as files. Only the file system's own word that a path is not there counts as absence. */
 final class FolderStore implements ObjectStore {
   private static final int SYNC_BYTES = 1 << 20;
   private static final String DRAFT_PREFIX = ".";
+
+  /** The names of chunks, heads, copies, pieces and the identity's records. */
+  private static final Pattern OBJECT =
+      Pattern.compile(".*/([0-9]{15,18}-[^/]+|[0-9a-f]{64}|[0-9]{4})");
 
   private final Path root;
   private final Path landmark;
@@ -61,7 +68,12 @@ final class FolderStore implements ObjectStore {
   @Override
   public byte[] get(String name) throws IOException {
     requireLandmark();
-    return Files.readAllBytes(root.resolve(name));
+    try {
+      return Files.readAllBytes(root.resolve(name));
+    } catch (NoSuchFileException e) {
+      requireAbsent(root.resolve(name));
+      throw e;
+    }
   }
 
   @Override
@@ -98,25 +110,50 @@ final class FolderStore implements ObjectStore {
   /** Enters only the folders that can hold a later name. */
   private void collect(String folder, String after, int limit, List<String> names)
       throws IOException {
-    List<String> children;
-    try (Stream<Path> paths = Files.list(root.resolve(folder))) {
-      children =
-          paths
-              .map(path -> path.getFileName().toString())
-              .filter(child -> !child.startsWith(DRAFT_PREFIX))
-              .map(child -> folder + child)
-              .filter(name -> name.compareTo(after) > 0 || after.startsWith(name + "/"))
-              .sorted()
-              .toList();
+    var children = new PriorityQueue<String>();
+    try {
+      MoreFiles.listFiles(root.resolve(folder)).stream()
+          .map(path -> path.getFileName().toString())
+          .filter(child -> !child.startsWith(DRAFT_PREFIX))
+          .map(child -> folder + child)
+          .filter(name -> (name + "/").compareTo(after) > 0 || after.startsWith(name + "/"))
+          .forEach(children::add);
     } catch (NoSuchFileException _) {
-      return;
+      requireAbsent(root.resolve(folder));
     }
-    for (int i = 0; i < children.size() && names.size() < limit; i++) {
-      String name = children.get(i);
-      if (Files.isDirectory(root.resolve(name))) {
-        collect(name + "/", after, limit, names);
-      } else {
+    while (!children.isEmpty() && names.size() < limit) {
+      String name = children.remove();
+      if (name.endsWith("/")) {
+        collect(name, after, limit, names);
+      } else if (isFolder(name)) {
+        children.add(name + "/"); // "a-b/" sorts between "a" and "a/".
+      } else if (name.compareTo(after) > 0) {
         names.add(name);
+      }
+    }
+  }
+
+  /** One object with a bad inode must not fail the listing, and a folder with one must. */
+  private boolean isFolder(String name) throws IOException {
+    try {
+      return Files.readAttributes(root.resolve(name), BasicFileAttributes.class).isDirectory();
+    } catch (NoSuchFileException _) {
+      requireAbsent(root.resolve(name));
+      return true; // It has just been deleted, and so lists as an empty folder does.
+    } catch (IOException e) {
+      if (OBJECT.matcher(name).matches()) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** A path that was not found may lie under a lost mount, or behind a link to one. */
+  private void requireAbsent(Path path) throws IOException {
+    requireLandmark();
+    for (Path each = path; each != null && each.startsWith(landmark); each = each.getParent()) {
+      if (Files.isSymbolicLink(each) && !Files.exists(each)) {
+        throw new IOException(each + " is a link to a place that is not there; mount it");
       }
     }
   }

@@ -81,6 +81,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private static final String SURVEY_JOB = "reading what is due to retire";
   private static final String REVOCATIONS_JOB = "reading the revocations";
   private static final String SYNC_JOB = "reading what a restore needs";
+  private static final String MOVE_JOB = "looking for what a move has left behind";
+  private static final Duration MOVE_PAUSE = Duration.ofMinutes(10);
   private static final String KEYS_JOB = "reading its keys";
   private static final String KEY_QUESTION = "key ";
   private static final String PLACE_JOB = "comparing its place with the other nodes'";
@@ -185,6 +187,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     threads.execute(
         () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
     threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
+    threads.execute(() -> repeat(MOVE_JOB, this::findLeftBehind, new Semaphore(0)));
     var rotation = new KeyRotation(settings.key(), archive.key(), this::peersHold);
     threads.execute(() -> repeat(KEYS_JOB, rotation::step, new Semaphore(0)));
     // At a start, the links to the other nodes may still be opening.
@@ -266,6 +269,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     }
     shared.require();
     return PLACE_PAUSE;
+  }
+
+  private Duration findLeftBehind() throws IOException {
+    if (!cycle.mayWrite()) {
+      return BUSY_PAUSE;
+    }
+    new LeftBehind(archive).requireNothing();
+    return MOVE_PAUSE;
   }
 
   /** Every restore needs them all, and no copy of the state replaces them. */

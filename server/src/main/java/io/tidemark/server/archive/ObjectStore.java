@@ -1,8 +1,10 @@
 package io.tidemark.server.archive;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -49,6 +51,19 @@ public interface ObjectStore extends AutoCloseable {
    * @param limit at most 1,000
    */
   List<String> list(String folder, String after, int limit) throws IOException;
+
+  /** The last parts of the names of the folders that lie directly in one and hold an object. */
+  default List<String> folders(String parent) throws IOException {
+    List<String> found = new ArrayList<>();
+    for (List<String> next = list(parent, "", 1); !next.isEmpty(); ) {
+      String name = next.getFirst().substring(parent.length());
+      if (name.contains("/")) {
+        found.add(name.substring(0, name.indexOf('/')));
+      }
+      next = list(parent, parent + Comparators.max(name, name.replaceFirst("/.*", "/~")), 1);
+    }
+    return found.stream().distinct().toList();
+  }
 
   void delete(String name) throws IOException;
 

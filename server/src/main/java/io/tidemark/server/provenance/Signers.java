@@ -56,7 +56,7 @@ public final class Signers {
   /** Reads an authority's certificate, and the notes that lie beside it. */
   public static Signers beside(Path caFile) throws IOException {
     List<X509Certificate> authorities = new ArrayList<>(Pem.readCertificates(caFile));
-    if (Files.exists(caFile.resolveSibling(FORMER))) {
+    if (!Files.notExists(caFile.resolveSibling(FORMER))) {
       authorities.addAll(Pem.readCertificates(caFile.resolveSibling(FORMER)));
     }
     try {
@@ -74,7 +74,7 @@ public final class Signers {
   public static void handOn(Path parentCaFile, Path caFile) throws IOException {
     Path earlier = parentCaFile.resolveSibling(FORMER);
     String former =
-        (Files.exists(earlier) ? Files.readString(earlier) : "")
+        (Files.notExists(earlier) ? "" : Files.readString(earlier))
             + (Files.mismatch(parentCaFile, caFile) < 0 ? "" : Files.readString(parentCaFile));
     if (!former.isEmpty()) {
       Files.writeString(caFile.resolveSibling(FORMER), former);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Predicate;
@@ -102,6 +103,50 @@ class ArchiveMoveTest {
 
     assertThat(move.damaged()).containsExactly(chunk);
     assertThat(newStore.objects).doesNotContainKey(chunk);
+  }
+
+  @Test
+  void aDamagedObjectOfTheNewPlaceIsReplaced() throws IOException {
+    moveTo(target, _ -> false).from(source, NEW_URL, () -> {});
+    String chunk = newStore.names("/log/").get(1);
+    newStore.damage(chunk);
+    ArchiveMove again = moveTo(target, _ -> false);
+
+    again.from(source, NEW_URL, () -> {});
+
+    assertThat(again.copied()).isOne();
+    assertThat(target.get(chunk)).isEqualTo(source.get(chunk));
+  }
+
+  @Test
+  void everyKindOfObjectComesAlongEvenAfterARecovery() throws IOException {
+    TxId kept = cluster.committed.position();
+    addChunkAndCopy();
+    List<String> names =
+        List.of(source.folder("record") + "file/0000", source.folder("novel") + "x", "c/novel/x");
+    for (String name : names) {
+      source.put(name, new byte[] {1});
+    }
+
+    moveTo(target, id -> id.compareTo(kept) > 0).from(source, NEW_URL, () -> {});
+
+    assertThat(newStore.objects.keySet()).containsAll(names);
+  }
+
+  @Test
+  void aParentThatAnEarlierMoveLeftBehindIsNoticedAndFetched() throws IOException {
+    MemoryEngine engine = restoredFrom(source);
+    long now = cluster.millis;
+    LogPosition start = Restoration.resume(engine, cluster.terms(), now, Map.of());
+    cluster = new ArchivedCluster(target.in(now), engine, start, null, random, scratch);
+    moveTo(target.in(now), _ -> false).from(source.in(now), NEW_URL, () -> {});
+    newStore.names(source.root()).forEach(newStore.objects::remove);
+    var check = new LeftBehind(target.in(now));
+
+    assertThatThrownBy(check::requireNothing).hasMessageContaining("objects of incarnation 0");
+
+    moveTo(target.in(now), _ -> false).from(source.in(now), NEW_URL, () -> {});
+    check.requireNothing();
   }
 
   @Test

@@ -3,6 +3,9 @@ package io.tidemark.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.TxId;
+import io.tidemark.api.history.HistoryId;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.archive.ArchivedCluster.Node;
 import io.tidemark.store.engine.EngineOptions;
@@ -11,6 +14,7 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +91,28 @@ class ArchivedRecordTest {
 
     assertThat(store.names("/record/")).isNotEmpty().noneMatch(name -> name.contains("/record-0-"));
     assertRestoresFromTheNewestCopy(cluster);
+  }
+
+  @Test
+  void aMoveTakesTheStoredFilesAlongAndOneThatDidNotIsNoticed() throws IOException {
+    ArchivedCluster cluster = start(Duration.ofDays(3));
+    HistoryId history = Ancestry.of(cluster.terms(), "c").id();
+    Succession.of(archive).register(history);
+    passDays(cluster, 6);
+    var other = new FaultyStore(random);
+    var target = new Archive(other, archive.key(), "c", 0);
+    var check = new LeftBehind(target);
+
+    for (int round = 0; round < 2; round++) {
+      var described = new ArchiveMove.Cluster(history, 0, TxId.ZERO, _ -> false);
+      new ArchiveMove(target, described, new AtOnce(Runnable::run, 3), _ -> {})
+          .from(archive, URI.create("file:///new"), () -> {});
+
+      assertThat(other.names("/record/")).isNotEmpty().isEqualTo(store.names("/record/"));
+      check.requireNothing();
+      other.names("/record/").forEach(other.objects::remove);
+      assertThatThrownBy(check::requireNothing).hasMessageContaining("files of the record");
+    }
   }
 
   private ArchivedCluster start(@Nullable Duration retention) {
