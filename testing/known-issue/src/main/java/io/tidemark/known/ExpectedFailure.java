@@ -7,7 +7,10 @@ import org.junit.jupiter.api.extension.InvocationInterceptor;
 import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.opentest4j.TestAbortedException;
 
-/** Turns either outcome of a {@link KnownIssue} into a skip that says which it was. */
+/**
+ * Turns the stated failure of a {@link KnownIssue}, or its pass, into a skip that says which it
+ * was.
+ */
 final class ExpectedFailure implements InvocationInterceptor {
   @Override
   public void interceptTestMethod(
@@ -18,7 +21,8 @@ final class ExpectedFailure implements InvocationInterceptor {
     if (context.getConfigurationParameter("knownIssues").filter("fail"::equals).isPresent()) {
       test.proceed();
     } else {
-      throw outcome(method.getExecutable().getAnnotation(KnownIssue.class).value(), test);
+      KnownIssue issue = method.getExecutable().getAnnotation(KnownIssue.class);
+      throw outcome(issue.value(), issue.failsWith(), test);
     }
   }
 
@@ -31,12 +35,16 @@ final class ExpectedFailure implements InvocationInterceptor {
     interceptTestMethod(test, method, context);
   }
 
-  static TestAbortedException outcome(String issue, Invocation<@Nullable Void> test) {
+  static TestAbortedException outcome(
+      String issue, String failsWith, Invocation<@Nullable Void> test) throws Throwable {
     try {
       test.proceed();
       return new TestAbortedException("A known issue did not show: " + issue);
-    } catch (Throwable expected) {
-      return new TestAbortedException("A known issue showed: " + issue, expected);
+    } catch (Throwable failure) {
+      if (failsWith.isBlank() || !String.valueOf(failure.getMessage()).contains(failsWith)) {
+        throw failure;
+      }
+      return new TestAbortedException("A known issue showed: " + issue, failure);
     }
   }
 }

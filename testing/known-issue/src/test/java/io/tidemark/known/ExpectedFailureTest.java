@@ -1,17 +1,19 @@
 package io.tidemark.known;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
 class ExpectedFailureTest {
   @Test
-  void aFailureIsKeptAsTheCauseOfTheSkip() {
+  void aFailureIsKeptAsTheCauseOfTheSkip() throws Throwable {
     var failure = new AssertionError("paid twice");
 
     Throwable skip =
         ExpectedFailure.outcome(
             "a resend pays",
+            "twice",
             () -> {
               throw failure;
             });
@@ -20,8 +22,23 @@ class ExpectedFailureTest {
   }
 
   @Test
-  void aPassIsToldApart() {
-    Throwable skip = ExpectedFailure.outcome("a resend pays", () -> null);
+  void aFailureForAnotherReasonCounts() {
+    var brokenSetUp = new IllegalStateException("no leader");
+
+    assertThatThrownBy(
+            () ->
+                ExpectedFailure.outcome(
+                    "a resend pays",
+                    "twice",
+                    () -> {
+                      throw brokenSetUp;
+                    }))
+        .isSameAs(brokenSetUp);
+  }
+
+  @Test
+  void aPassIsToldApart() throws Throwable {
+    Throwable skip = ExpectedFailure.outcome("a resend pays", "twice", () -> null);
 
     assertThat(skip).hasMessage("A known issue did not show: a resend pays").hasNoCause();
   }

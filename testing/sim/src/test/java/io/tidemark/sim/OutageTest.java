@@ -119,7 +119,9 @@ class OutageTest {
   }
 
   @Test
-  @KnownIssue("on starved machines, a restart of the leader stops commits for seconds")
+  @KnownIssue(
+      value = "on starved machines, a restart of the leader stops commits for seconds",
+      failsWith = "the longest gap")
   void starvedNodesGoOnCommittingThroughARestartOfTheLeader() {
     // A second more, which is what a leader's death may cost on any machine.
     assertGapsWhileStarvedAreUnder(
@@ -196,7 +198,9 @@ class OutageTest {
 
   private static void assertGapsWhileStarvedAreUnder(Duration limit, Consumer<Scenario> step) {
     for (long seed = 1; seed <= 30; seed++) {
-      assertThat(longestGapWhileStarved(seed, step)).as("seed %d", seed).isLessThan(limit);
+      assertThat(longestGapWhileStarved(seed, step))
+          .as("the longest gap of seed %d", seed)
+          .isLessThan(limit);
     }
   }
 

@@ -341,7 +341,9 @@ class RejoinTest {
   }
 
   @Test
-  @KnownIssue("a node that restarts without a majority serves only reads that name their version")
+  @KnownIssue(
+      value = "a node that restarts without a majority serves only reads that name their version",
+      failsWith = "the refusal of the read")
   void aSurvivorThatIsRestartedWithoutAMajorityServesCommittedReads() {
     var s = new Scenario(3);
     Machine survivor = s.leader();
@@ -349,7 +351,7 @@ class RejoinTest {
 
     Question read = s.read(survivor, ReadView.COMMITTED, null);
 
-    assertThat(read.error()).isNull();
+    assertThat(read.error()).as("the refusal of the read").isNull();
     assertThat(read.version()).isGreaterThanOrEqualTo(id);
   }
 
