@@ -80,11 +80,17 @@ class HeavyCallsIT {
       return number;
     }
 
-    /** Makes the given file, to show that it has begun. */
+    /**
+     * Makes the given file, to show that it has begun. It takes 2 s, and ends once that file is
+     * gone.
+     */
     private static String slow(Transaction tx, String file) {
       try {
         Files.writeString(Path.of(file), "");
         Thread.sleep(2000);
+        while (Files.exists(Path.of(file))) {
+          Thread.sleep(10);
+        }
       } catch (IOException | InterruptedException e) {
         throw new IllegalStateException(e);
       }
@@ -184,6 +190,9 @@ class HeavyCallsIT {
                 }
               })
           .hasMessageContaining("this node is stopping; nothing was written");
+      for (Path file : begun) {
+        Files.delete(file);
+      }
       assertThat(unary.join().getStatus()).isEqualTo(Status.STATUS_COMMITTED);
       assertThat(onSession.join().result(String.class)).isEqualTo("done");
     } finally {
