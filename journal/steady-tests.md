@@ -97,3 +97,9 @@ A silent node is known to hold a commit only if it signed the head that proves i
 signed by the very node that was then set back. And `put` waits only half a second for the leader's signature. `status` was right in both cases.
 
 Until the kill, the client now talks to the holder alone, and the test waits until the command's file has a signed head. The cause was read from the code, and was not reproduced.
+
+That was a wrong guess, and the test failed again. [The fault was the product's](bugs/status-names-no-holder.md), and the test has its client of all nodes back.
+
+## A race with a call of two seconds
+
+`HeavyCallsIT` had to stop the leader and be refused while a call of 2 s still ran. The call now takes those 2 s and then waits until the test has seen the refusal. No failure had been seen; a reviewer (a model) found the race by reading.

@@ -1,7 +1,6 @@
 package io.tidemark.cli.user;
 
 import io.tidemark.api.TidemarkException;
-import io.tidemark.client.KeptHeads;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,8 +28,7 @@ final class CommandHeads {
 
   /** Gets a signature for what the command was told is Committed, if one comes soon, and saves. */
   void finish() {
-    KeptHeads heads = client.heads();
-    if (heads.awaitsSignature() && !heads.equals(file.saved())) {
+    if (client.heads().awaitsSignature()) {
       // Without one the unsigned head is kept, and the next command gets a signed one.
       client.signedHeadAsync(SIGNATURE_PATIENCE).handle((_, _) -> true).join();
     }

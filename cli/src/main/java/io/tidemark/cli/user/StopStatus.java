@@ -1,7 +1,11 @@
 package io.tidemark.cli.user;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.tidemark.admin.ForkNote;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.history.Missing;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.NodeStop;
@@ -12,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +26,26 @@ import org.jspecify.annotations.Nullable;
  * @param missing the proved commits that it lacks, oldest first
  * @param silent the members that did not answer. Any of them may hold those commits too
  */
-record StopStatus(String kind, String reason, List<Missing> missing, List<String> silent) {
+record StopStatus(String kind, String reason, List<Commit> missing, List<String> silent) {
   /** Gravest first. A node that a recovery gave up stops only itself, and is not among them. */
   private static final List<String> KINDS = List.of("FORKED", "TAKEN_OVER", "MISSING");
 
-  record Missing(TxId txid, List<String> holders) {}
+  record Commit(TxId txid, List<String> holders, List<String> possibleHolders) {
+    /** One that lacks it may be silent to another, so a possible holder is one that all name. */
+    static Commit of(TxId id, List<NodeStop.Missing> reports) {
+      var holders = new TreeSet<String>();
+      var possible = new TreeSet<>(reports.getFirst().getPossibleHoldersList());
+      for (NodeStop.Missing report : reports) {
+        holders.addAll(report.getHoldersList());
+        possible.retainAll(report.getPossibleHoldersList());
+      }
+      return new Commit(id, List.copyOf(holders), List.copyOf(possible));
+    }
+
+    String describe() {
+      return txid + ", " + new Missing(txid, holders, possibleHolders).whereabouts();
+    }
+  }
 
   /**
    * While a leader commits, a node that merely lacks a commit is behind, and nothing has stopped.
@@ -44,16 +62,12 @@ record StopStatus(String kind, String reason, List<Missing> missing, List<String
     if (stops.isEmpty()) {
       return null;
     }
-    Map<TxId, Set<String>> holders = new TreeMap<>();
-    for (NodeStop stop : stops) {
-      for (NodeStop.Missing each : stop.getMissingList()) {
-        holders
-            .computeIfAbsent(Wire.txId(each.getTxid()), _ -> new TreeSet<>())
-            .addAll(each.getHoldersList());
-      }
-    }
-    List<Missing> missing = new ArrayList<>();
-    holders.forEach((id, names) -> missing.add(new Missing(id, List.copyOf(names))));
+    Map<TxId, List<NodeStop.Missing>> reports =
+        stops.stream()
+            .flatMap(stop -> stop.getMissingList().stream())
+            .collect(groupingBy(each -> Wire.txId(each.getTxid()), TreeMap::new, toList()));
+    List<Commit> missing = new ArrayList<>();
+    reports.forEach((id, ofId) -> missing.add(Commit.of(id, ofId)));
     List<String> silent =
         best.getReplicasList().stream()
             .map(Replica::getName)
@@ -72,11 +86,7 @@ record StopStatus(String kind, String reason, List<Missing> missing, List<String
 
   List<List<String>> lines() {
     List<List<String>> lines = new ArrayList<>();
-    for (Missing each : missing) {
-      String holders =
-          each.holders().isEmpty() ? "no node that answers" : String.join(", ", each.holders());
-      lines.add(List.of("Missing", each.txid() + ", held by " + holders));
-    }
+    missing.forEach(each -> lines.add(List.of("Missing", each.describe())));
     if (!missing.isEmpty() && !silent.isEmpty()) {
       lines.add(
           List.of(

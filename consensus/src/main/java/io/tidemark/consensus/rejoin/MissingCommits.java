@@ -5,6 +5,7 @@ import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.log.Floor;
+import io.tidemark.log.NodeId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -89,10 +90,13 @@ public record MissingCommits(Roll roll, List<Floor> floors) {
         lastOfTerms.addFirst(floor);
       }
     }
-    return lastOfTerms.stream()
-        .map(floor -> new Missing(floor.id(), holdersOf(floor)))
-        .distinct()
-        .toList();
+    return lastOfTerms.stream().map(this::locate).distinct().toList();
+  }
+
+  private Missing locate(Floor floor) {
+    List<String> holders = holdersOf(floor);
+    List<NodeId> possible = holders.isEmpty() ? roll.absent() : List.of();
+    return new Missing(floor.id(), holders, possible.stream().map(NodeId::name).toList());
   }
 
   /**

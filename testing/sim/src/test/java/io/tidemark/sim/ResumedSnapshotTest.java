@@ -37,12 +37,23 @@ class ResumedSnapshotTest {
     for (Machine machine : pair) {
       assertThat(s.stopOf(machine).kind()).isEqualTo(Stop.Kind.MISSING);
       assertThat(s.stopOf(machine).missing())
-          .containsExactly(new Missing(lost.id(), List.of(holder.name())));
+          .containsExactly(new Missing(lost.id(), List.of(holder.name()), List.of()));
     }
 
     s.healAndSettle();
 
     s.assertEverywhere(lost.id(), TxStatus.COMMITTED);
+  }
+
+  @Test
+  void theSilentVoterIsNamedThoughTheHeadWasSignedByTheNodeThatWentBack() {
+    s.reconnect(behind, lost, resumed);
+    s.run(ofSeconds(5));
+
+    for (Machine machine : pair) {
+      assertThat(Missing.describe(s.stopOf(machine).missing()))
+          .isEqualTo("%s (held by %s, if by any node)", lost.id(), holder.name());
+    }
   }
 
   @Test
@@ -129,7 +140,8 @@ class ResumedSnapshotTest {
     RecoveryPlan plan = s.recover(behind, all, lost.id()).orElseThrow();
     Head after = s.commitAndSign(s.leaderAmong(pair));
 
-    assertThat(plan.lost()).containsExactly(new Missing(lost.id(), List.of(holder.name())));
+    assertThat(plan.lost())
+        .containsExactly(new Missing(lost.id(), List.of(holder.name()), List.of()));
     assertThat(after.epoch().firstTerm()).isGreaterThan(other.term());
     assertThat(s.verdict(s.show(behind, lost, holder))).isEqualTo(HeadVerdict.GIVEN_UP);
     holder.powerOff();

@@ -268,7 +268,11 @@ public final class NodeStatuses {
   private static NodeStop stop(Stop stop) {
     var described = NodeStop.newBuilder().setKind(stop.kind().name()).setReason(stop.reason());
     for (Missing each : stop.missing()) {
-      described.addMissingBuilder().setTxid(Wire.version(each.id())).addAllHolders(each.holders());
+      described
+          .addMissingBuilder()
+          .setTxid(Wire.version(each.id()))
+          .addAllHolders(each.holders())
+          .addAllPossibleHolders(each.possibleHolders());
     }
     return described.build();
   }
