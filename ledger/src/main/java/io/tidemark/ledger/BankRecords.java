@@ -37,7 +37,7 @@ final class BankRecords implements EntrySource {
    *
    * @param suffix the row's key without its owner
    * @param entry the entry's place in its row
-   * @param last the row, unless this is a place between rows
+   * @param last the row. A place between rows has none, and its cursor needs a {@link Landmark}
    */
   record Position(Bytes suffix, int entry, @Nullable LastRow last) {
     static final Position START = new Position(Bytes.EMPTY, -1, null);
@@ -123,38 +123,45 @@ final class BankRecords implements EntrySource {
    */
   Position before(long atMs, long fromSeqno) {
     long low = Math.max(0, fromSeqno - 1);
-    long seqno = low;
     if (Edges.isInOrder(LedgerTime.start(reader), atMs)) {
       low = Math.max(low, Listing.firstSeqnoKept(reader, atMs));
       long retired = reader.retired().through().seqno();
       if (low < retired) {
         return Position.after(Math.max(low, Math.min(retired, Seal.lastSeqnoBefore(reader, atMs))));
       }
-      seqno = seqnoBefore(atMs, low);
+      OwnedRow older = rowBefore(atMs, low);
+      if (older != null) {
+        return Position.in(older, -1);
+      }
     }
-    // Just before the record that was found, so that a cursor names it and notices if it is undone.
     return fromSeqno > 0
-        ? Position.after(Math.max(low, seqno - 1))
+        ? Position.after(low)
         : new Position(Origin.firstKeyAt(Bytes.EMPTY, atMs), -1, null);
   }
 
-  /**
-   * That of a record which is older than the time, and has few such after it; at least {@code low}.
-   */
-  private long seqnoBefore(long atMs, long low) {
-    long seqno = low;
+  /** A row after {@code low} that is older than the time, and has few such after it. */
+  private @Nullable OwnedRow rowBefore(long atMs, long low) {
+    OwnedRow found = null;
     if (index != null) {
       long mark = index.markBefore(atMs, low);
       RecordIndex.Place last = mark == low ? null : index.lastRow(mark);
-      seqno = last == null ? low : Math.max(low, last.seqno());
+      found = last == null || last.seqno() <= low ? null : index.rowAt(last);
       if (mark < index.through()) {
-        return seqno;
+        return found;
       }
     }
+    long seqno = found == null ? low : RecordKey.seqno(found.suffix());
+    RecordOwner latest = null;
     for (RecordOwner owner : owners) {
-      seqno = Listing.seqnoBefore(reader, owner.table(), owner.key(), seqno, atMs);
+      long own = Listing.seqnoBefore(reader, owner.table(), owner.key(), seqno, atMs);
+      latest = own > seqno ? owner : latest;
+      seqno = own;
     }
-    return seqno;
+    if (latest == null) {
+      return found;
+    }
+    KeyRange ofTransaction = RecordKey.between(latest.key(), seqno - 1, seqno);
+    return new OwnedRow(latest, reader.scan(latest.table(), ofTransaction, 1).get(0));
   }
 
   /**
@@ -212,14 +219,14 @@ final class BankRecords implements EntrySource {
   }
 
   @Override
-  public Entry peek() {
-    return ofHead.get(next);
+  public @Nullable Entry peek() {
+    return ofHead.isEmpty() ? null : ofHead.get(next);
   }
 
   @Override
   public void advance() {
     position = Position.in(head(), next);
-    if (++next == ofHead.size()) {
+    if (++next >= ofHead.size()) {
       dropHead();
       open(0);
     }
@@ -245,11 +252,11 @@ final class BankRecords implements EntrySource {
     return owner;
   }
 
-  /** Moves to this entry of the first row, or else to the first entry of a later row. */
+  /** Moves to this entry of the first row, or else to the start of the next row. */
   private void open(int entry) {
     for (next = entry; hasNext(); next = 0) {
       ofHead = Entry.in(head().owner().table(), head().row());
-      if (next < ofHead.size()) {
+      if (next == 0 || next < ofHead.size()) {
         return;
       }
       dropHead();

@@ -20,6 +20,9 @@ public final class Cycles {
   private static final Bytes LAST = Bytes.utf8("last");
   private static final int MOST_READ_BYTES = 4 << 20;
 
+  /** No cycle's name has it. */
+  private static final String BEFORE_ID = "\n";
+
   private Cycles() {}
 
   /**
@@ -68,8 +71,7 @@ public final class Cycles {
   public record Page(List<Listed> cycles, @Nullable Bytes next, boolean more) {}
 
   static Page page(Transaction tx, PageQuery query) {
-    String name = query.cursor() == null ? lastClosed(tx) : query.cursor().asUtf8();
-    Row row = name == null ? null : find(tx, name);
+    Row row = query.cursor() == null ? newest(tx) : resume(tx, query.cursor());
     List<Listed> cycles = new ArrayList<>();
     // A cycle's row grows with the number of banks and currencies.
     for (long bytes = 0;
@@ -81,7 +83,26 @@ public final class Cycles {
       cycles.add(new Listed(row.key().asUtf8(), row.version(), previousId, cycle.closedAtMs()));
       row = previous;
     }
-    return new Page(cycles, row == null ? null : row.key(), row != null);
+    return new Page(cycles, row == null ? null : cursorAt(row), row != null);
+  }
+
+  private static @Nullable Row newest(Transaction tx) {
+    String name = lastClosed(tx);
+    return name == null ? null : find(tx, name);
+  }
+
+  /** Has the close's ID too, since a name is free again once its close is undone or lost. */
+  private static Bytes cursorAt(Row close) {
+    return Bytes.utf8(close.key().asUtf8() + BEFORE_ID + close.version());
+  }
+
+  private static Row resume(Transaction tx, Bytes cursor) {
+    String[] parts = cursor.asUtf8().split(BEFORE_ID, 2);
+    if (parts.length == 2) {
+      Listing.requireVersion(
+          tx, Tables.CYCLES, Bytes.utf8(parts[0]), TxId.parse(parts[1]), row -> true);
+    }
+    return find(tx, parts[0]);
   }
 
   private static @Nullable String lastClosed(Transaction tx) {

@@ -1,12 +1,14 @@
 package io.tidemark.ledger;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A bank's entries in commit order. It may leave out those that cannot matter to one statement. */
 interface EntrySource {
   boolean hasNext();
 
-  Entry peek();
+  /** Null for a row that has no entry, such as that of a netting's sender with no leg in it. */
+  @Nullable Entry peek();
 
   void advance();
 

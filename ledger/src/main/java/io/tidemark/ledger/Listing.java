@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One owner's rows in a record table, in commit order. A cursor is the part of a key after the
  * owner: the place from which to go on. Whatever commits later sorts after it, so none is missed.
+ *
+ * <p>That holds only within one history. So a place either follows a row, whose whole ID it holds,
+ * or it follows the retired rows, and then the cursor's {@link Seal} says of which history.
  */
 record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> decoder) {
   /** A search looks at no more than this many pages of records that are a little too old. */
@@ -51,7 +54,7 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
   Page<T> page(@Nullable Bytes cursor, @Nullable Long sinceMs) {
     var given = SealedCursor.decode(cursor);
     Bytes from = start(given.rest(), given.seal(), sinceMs);
-    return pageOf(scan(from, Queries.PAGE_ROWS + 1), from, given.rest());
+    return pageOf(scan(from, Queries.PAGE_ROWS + 1), given.rest());
   }
 
   /** The same, but a record that is too large for a result is split, and fills several pages. */
@@ -67,7 +70,7 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     Bytes from = start(place, given.seal(), sinceMs);
     List<Row> rows = scan(from, Queries.PAGE_ROWS + 1);
     if (rows.isEmpty() || !Queries.fitting(rows.subList(0, 1), decoder).isEmpty()) {
-      return pageOf(rows, from, place);
+      return pageOf(rows, place);
     }
     Row row = rows.get(0);
     List<T> parts = splitter.apply(decoder.apply(row));
@@ -88,12 +91,12 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
     return sinceMs != null && sinceMs > 0 ? firstKeySince(sinceMs) : owner;
   }
 
-  private Page<T> pageOf(List<Row> rows, Bytes from, @Nullable Bytes cursor) {
+  private Page<T> pageOf(List<Row> rows, @Nullable Bytes cursor) {
     List<T> records = Queries.page(rows, decoder);
     Bytes next =
         !records.isEmpty()
             ? after(rows.get(records.size() - 1))
-            : cursor == null ? afterSkipped(from) : owner.concat(cursor);
+            : cursor == null ? afterSkipped() : owner.concat(cursor);
     return sealedIfLast(records, cursorAt(next), records.size() < rows.size());
   }
 
@@ -102,10 +105,10 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
   }
 
   /** Names the last row that a search passed, so that a later page notices if it was undone. */
-  private Bytes afterSkipped(Bytes from) {
+  private Bytes afterSkipped() {
     KeyRange kept = RecordKey.after(owner, reader.retired().through().seqno());
     List<Row> last = reader.scan(table, kept, Order.REVERSE, 1);
-    return last.isEmpty() ? from : after(last.get(0));
+    return last.isEmpty() ? kept.from() : after(last.get(0));
   }
 
   /** Whether the cursor is that of a page of only some records, which has met none so far. */
@@ -211,6 +214,8 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
           key,
           new TxId(term, RecordKey.seqno(key)),
           shown.or(row -> check(row).equals(given)));
+    } else if (seal != null && cursor.compareTo(RecordKey.after(Bytes.EMPTY, 0).from()) > 0) {
+      seal.requireIn(reader);
     }
     return from;
   }

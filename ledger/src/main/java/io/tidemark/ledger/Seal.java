@@ -70,7 +70,7 @@ record Seal(Bytes key, TxId txid) {
     return seqno;
   }
 
-  private static @Nullable Row newestRow(Reader reader) {
+  static @Nullable Row newestRow(Reader reader) {
     List<Row> rows = reader.scan(Table.PERIODS, KeyRange.ALL, Order.REVERSE, 1);
     return rows.isEmpty() ? null : rows.get(0);
   }
@@ -86,7 +86,11 @@ record Seal(Bytes key, TxId txid) {
     if (through == 0 || through > txid.seqno() || place.compareTo(kept) >= 0) {
       return null;
     }
-    Listing.requireVersion(reader, Table.PERIODS, key, txid, row -> true);
+    requireIn(reader);
     return kept;
+  }
+
+  void requireIn(Reader reader) {
+    new Landmark(key, txid).requireIn(reader);
   }
 }

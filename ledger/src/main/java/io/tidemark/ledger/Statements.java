@@ -99,7 +99,8 @@ public final class Statements {
    * @param opening on the last page: the balance before the span, by currency
    * @param closing on the last page: the balance after it
    * @param provisional true if entries from before {@code until} may be missing from the version
-   *     that was read, and otherwise null. A later query from the last {@code next} gets them
+   *     that was read, or the cycle's close is not Committed yet, and otherwise null. A later query
+   *     from the last {@code next} gets them
    */
   public record Page(
       List<Entry> entries,
@@ -126,6 +127,7 @@ public final class Statements {
    * @param within the sums of the span's entries so far, by currency
    * @param after the same for those after the span
    * @param seal the newest, if the page was the last
+   * @param landmark the latest, if the cursor needs one and that is not its seal
    */
   private record Place(
       int question,
@@ -136,7 +138,8 @@ public final class Statements {
       boolean foldsOpenings,
       Map<String, Long> within,
       Map<String, Long> after,
-      @Nullable Seal seal) {
+      @Nullable Seal seal,
+      @Nullable Landmark landmark) {
     Place {
       Require.present("position", position);
       Require.present("part", part);
@@ -151,6 +154,11 @@ public final class Statements {
     Place place = query.cursor() == null ? start(tx, query, kept) : resume(query);
     if (query.cycle() != null && place.end != null) {
       Listing.requireVersion(tx, Tables.CYCLES, Bytes.utf8(query.cycle()), place.end, row -> true);
+    }
+    if (place.landmark != null) {
+      place.landmark.requireIn(tx);
+    } else if (place.seal != null && needsLandmark(place.position, place.untilAfter)) {
+      place.seal.requireIn(tx);
     }
     long sinceMs = place.part == Part.BEFORE && query.since() != null ? millis(query.since()) : 0;
     var all =
@@ -167,6 +175,10 @@ public final class Statements {
         break;
       }
       Entry entry = records.peek();
+      if (entry == null) {
+        records.advance();
+        continue;
+      }
       // Any of the bank's entries can end a part, so its accounts' statements add up to its own.
       part = partOf(entry, part, query, place.end, place.untilAfter);
       if (part == Part.AFTER && records.skipIndexed(place.after)) {
@@ -185,6 +197,8 @@ public final class Statements {
       }
       records.advance();
     }
+    boolean more = all.hasMore();
+    Seal seal = more ? null : Seal.newest(tx);
     Bytes next =
         Json.write(
             new Place(
@@ -196,14 +210,27 @@ public final class Statements {
                 place.foldsOpenings,
                 place.within,
                 place.after,
-                all.hasMore() ? null : Seal.newest(tx)));
+                seal,
+                needsLandmark(all.position(), place.untilAfter)
+                    ? Landmark.latestAfter(tx, seal)
+                    : null));
     Instant until = query.until();
-    Boolean provisional = (until == null || isFinal(tx, millis(until), part)) ? null : true;
-    if (all.hasMore()) {
+    boolean hasEnded =
+        place.end != null
+            ? tx.isCommitted(place.end)
+            : until == null || isFinal(tx, millis(until), part);
+    Boolean provisional = hasEnded ? null : true;
+    if (more) {
       return new Page(entries, next, true, null, null, provisional);
     }
     Map<String, Long> closing = less(balances, place.after);
     return new Page(entries, next, false, less(closing, place.within), closing, provisional);
+  }
+
+  /** Whether a cursor has a sequence number for which the ID of its last row does not speak. */
+  private static boolean needsLandmark(BankRecords.Position position, long untilAfter) {
+    BankRecords.LastRow last = position.last();
+    return last == null ? position.isStamp() || untilAfter > 0 : last.txid().seqno() < untilAfter;
   }
 
   /**
@@ -266,6 +293,7 @@ public final class Statements {
         foldsOpenings(query, previous),
         Map.of(),
         Map.of(),
+        null,
         null);
   }
 

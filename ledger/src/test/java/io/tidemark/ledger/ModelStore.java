@@ -44,6 +44,7 @@ final class ModelStore {
   private Map<String, TreeMap<Bytes, Bytes>> tables = new HashMap<>();
   private final Map<List<Object>, TxId> versions = new HashMap<>();
   private int requests;
+  private long term = 1;
   private boolean isUpgradeUnfinished;
   Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
 
@@ -90,8 +91,29 @@ final class ModelStore {
   }
 
   /** As if every transaction had been rolled back, and one like it had taken its place. */
-  void moveToTerm(long term) {
-    versions.replaceAll((_, id) -> new TxId(term, id.seqno()));
+  void moveToTerm(long other) {
+    versions.replaceAll((_, id) -> new TxId(other, id.seqno()));
+  }
+
+  /** The state up to {@code last}. Restoring it begins a new term. */
+  record Backup(TxId last, Runnable restore) {}
+
+  Backup backup() {
+    Map<String, TreeMap<Bytes, Bytes>> keptTables = new HashMap<>();
+    tables.forEach((name, rows) -> keptTables.put(name, new TreeMap<>(rows)));
+    var keptVersions = new HashMap<>(versions);
+    Retired keptRetired = retired;
+    int last = requests;
+    return new Backup(
+        new TxId(term, last),
+        () -> {
+          tables = keptTables;
+          versions.clear();
+          versions.putAll(keptVersions);
+          retired = keptRetired;
+          requests = last;
+          term++;
+        });
   }
 
   /** Seals a period, and returns what retires with it. */
@@ -99,11 +121,11 @@ final class ModelStore {
     date();
     Instant sealedAt = Instant.ofEpochMilli(dateMillis());
     int number = rows(Table.PERIODS).size();
-    var last = new TxId(1, requests++);
+    var last = new TxId(term, requests++);
     Bytes key = Bytes.utf8("%010d".formatted(number));
     var period = Map.of("number", number, "last", last, "sealed_ms", sealedAt.toEpochMilli());
     rows(Table.PERIODS).put(key, Json.write(period));
-    versions.put(List.of(Table.PERIODS.name(), key), new TxId(1, requests));
+    versions.put(List.of(Table.PERIODS.name(), key), new TxId(term, requests));
     return new Retired(last, sealedAt);
   }
 
@@ -118,7 +140,10 @@ final class ModelStore {
     if (keepsDatesInOrder) {
       long millis = Math.max(dateMillis(), now.toEpochMilli());
       var start = new LedgerTime.Start(requests + 1, millis);
-      rows(LedgerTime.TABLE).putIfAbsent(LedgerTime.START, start.encode());
+      if (rows(LedgerTime.TABLE).putIfAbsent(LedgerTime.START, start.encode()) == null) {
+        versions.put(
+            List.of(LedgerTime.TABLE.name(), LedgerTime.START), new TxId(term, start.seqno()));
+      }
       rows(LedgerTime.TABLE).put(LedgerTime.LATEST, Bytes.ofLong(millis));
     }
   }
@@ -241,7 +266,7 @@ final class ModelStore {
     @Override
     public void put(Table table, Bytes key, Bytes value) {
       state.get(table.name()).put(key, value);
-      versions.put(List.of(table.name(), key), new TxId(1, seqno));
+      versions.put(List.of(table.name(), key), new TxId(term, seqno));
     }
 
     @Override

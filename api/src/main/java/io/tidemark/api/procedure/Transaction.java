@@ -51,6 +51,14 @@ public interface Transaction extends Reader {
   default void requireReached(TxId id) {}
 
   /**
+   * Whether the transaction that wrote one of this version's rows can no longer be undone. A call
+   * is always told so, since its own result would be undone too.
+   */
+  default boolean isCommitted(TxId writer) {
+    return true;
+  }
+
+  /**
    * The index of the application that declares a record table. It is null unless this is a query on
    * a node, and while that node has indexed nothing, so be ready to scan the rows instead.
    */

@@ -286,6 +286,11 @@ final class TransactionContext implements StoredTransaction {
     }
   }
 
+  @Override
+  public boolean isCommitted(TxId writer) {
+    return reach == null || writer.seqno() <= snapshot.committedPart().version().seqno();
+  }
+
   /** A call gets none, so that its stored result does not depend on the node that ran it. */
   @Override
   public @Nullable RecordIndex recordIndex(Table table) {

@@ -107,11 +107,16 @@ final class IndexedLedger
   }
 
   TxId commit(Principal caller, Operation operation) {
+    store.commit(apply(caller, operation));
+    return store.head();
+  }
+
+  /** Leaves the transaction Pending. */
+  TxId apply(Principal caller, Operation operation) {
     try (Snapshot snapshot = store.snapshot()) {
       sequencer.submit(scanning.prepare(snapshot, Request.of(caller, operation), true));
     }
     sequencer.flush(nanos);
-    store.commit(store.head());
     return store.head();
   }
 

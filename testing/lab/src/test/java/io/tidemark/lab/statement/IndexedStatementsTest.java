@@ -109,6 +109,34 @@ class IndexedStatementsTest {
   }
 
   @Test
+  void aQuietAccountsCursorNamesTheRowOfAnotherAccountThatItPassed(@TempDir Path state) {
+    start(3, 100, RocksEngine.open(state, EngineOptions.DEFAULT));
+    ledger.index();
+    TxId backup = ledger.store.head();
+    ledger.now = ledger.now.plusSeconds(60);
+    var busy = new Transfer("a/EUR0", "c/EUR0", 1, "EUR", null);
+    var _ = ledger.call(member("a/"), Ledger.TRANSFER, busy);
+    TxId passed = ledger.call(member("a/"), Ledger.TRANSFER, busy);
+    ledger.index();
+    Statements.Query quiet = query("a/EUR1", null, ledger.now.plusSeconds(1), null, 100);
+    Statements.Query rest = quiet.at(ledger.page(quiet, passed, true).next());
+
+    assertThatThrownBy(() -> ledger.page(rest, backup, true))
+        .hasMessageContaining("the cursor follows " + passed);
+  }
+
+  @Test
+  void aCyclesStatementIsProvisionalUntilItsCloseIsCommitted() {
+    start(3, 100);
+    TxId close =
+        ledger.apply(OPERATOR, new Operation.Call(Ledger.CLOSE, Json.write(new Close("today"))));
+    Statements.Query query = query("a", "today", null, null, 100);
+    assertThat(ledger.page(query, close, true).provisional()).isTrue();
+    ledger.store.commit(close);
+    assertThat(ledger.page(query, close, true).provisional()).isNull();
+  }
+
+  @Test
   void anIndexWhoseQueueHasOverflowedCatchesUpFromTheLog() {
     start(9, 100);
     ledger.index();

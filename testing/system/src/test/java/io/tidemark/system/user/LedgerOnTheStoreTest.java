@@ -11,6 +11,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Fund;
+import io.tidemark.ledger.Grant;
 import io.tidemark.ledger.Hold;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Limit;
@@ -23,6 +24,7 @@ import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.txn.Result;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -174,6 +176,31 @@ class LedgerOnTheStoreTest {
     assertThatThrownBy(() -> answer(Ledger.STATEMENT, rest))
         .isInstanceOfSatisfying(
             TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.ROLLED_BACK));
+  }
+
+  @Test
+  void aBankThatNetsOnlyForOthersGetsItsStatementInPages() {
+    var south = new Principal("south", Role.MEMBER);
+    store.call(south, Ledger.GRANT, new Grant("east", Grant.Level.SPEND, null));
+    var legs = List.of(new Netting.Leg("south/ops", -1), new Netting.Leg("south/ops", 1));
+    var netting = new Batch.Call(Ledger.NET, new Netting("EUR", legs, null));
+    for (int i = 0; i < 51; i++) {
+      assertThat(answer(Ledger.BATCH, new Batch(Collections.nCopies(1000, netting)))).isEmpty();
+      store.commit();
+    }
+    answer(Ledger.TRANSFER, new Transfer("east/1", "south/ops", 1, "EUR", null));
+
+    var query = new Statements.Query(null, "east", null, null, null, null, null);
+    List<Long> amounts = new ArrayList<>();
+    Statements.Page page;
+    do {
+      page =
+          Json.read(
+              store.call(EAST, Ledger.STATEMENT, query).result().json(), Statements.Page.class);
+      page.entries().forEach(entry -> amounts.add(entry.amount()));
+      query = query.at(page.next());
+    } while (page.more());
+    assertThat(amounts).containsExactly(1L, -1L);
   }
 
   private static Open inCurrencies(String bank, int count) {
