@@ -15,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 public interface Transaction extends Reader {
   Principal caller();
 
+  /**
+   * Whether the leader makes this call for a {@link Sweep}. The {@link #caller} then has an
+   * operator's role, though any application may have declared the sweep.
+   */
+  default boolean isSweep() {
+    return false;
+  }
+
   /** The caller's ID for this request, or one that the server made up if the caller gave none. */
   Bytes requestId();
 

@@ -117,7 +117,7 @@ public final class Sweeper {
             if (due != null && !due.isAfter(now)) {
               var call =
                   new Operation.Call(sweep.procedure(), Json.write(sweep.arguments().apply(row)));
-              calls.add(new Call(Request.of(self, call)));
+              calls.add(new Call(Request.ofSweep(self, call)));
             }
           }
         }

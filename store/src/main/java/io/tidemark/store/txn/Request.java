@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param requestId the caller's name for the request, which makes it take effect once however often
  *     it is sent; null if every attempt is to take effect
  * @param firstAttemptMillis the caller's wall clock at its first attempt, or zero if it did not say
- * @param serial that of the client's certificate; empty for a caller within the process
+ * @param serial that of the client's certificate; empty for a caller within the process, unless
+ *     that is a sweep
  */
 public record Request(
     Principal caller,
@@ -18,6 +19,9 @@ public record Request(
     long firstAttemptMillis,
     Operation operation,
     String serial) {
+  /** Stands for the serial, and so stays with the request wherever that does. It is no number. */
+  private static final String SWEEP = "sweep";
+
   public Request(
       Principal caller, @Nullable Bytes requestId, long firstAttemptMillis, Operation operation) {
     this(caller, requestId, firstAttemptMillis, operation, "");
@@ -28,13 +32,22 @@ public record Request(
     return new Request(caller, null, 0, operation);
   }
 
-  /** The same, from the holder of a certificate. */
+  /** A call that the leader makes for a {@link io.tidemark.api.procedure.Sweep}. */
+  public static Request ofSweep(Principal node, Operation.Call call) {
+    return new Request(node, null, 0, call, SWEEP);
+  }
+
+  public boolean isSweep() {
+    return serial.equals(SWEEP);
+  }
+
+  /** This request, from the holder of a certificate. */
   public Request certified(String bySerial) {
     return new Request(caller, requestId, firstAttemptMillis, operation, bySerial);
   }
 
   /** Whether its caller is outside the process, and so may be revoked or be told too much. */
   public boolean isFromClient() {
-    return !serial.isEmpty();
+    return !serial.isEmpty() && !isSweep();
   }
 }

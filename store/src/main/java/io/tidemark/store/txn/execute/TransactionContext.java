@@ -216,6 +216,11 @@ final class TransactionContext implements StoredTransaction {
   }
 
   @Override
+  public boolean isSweep() {
+    return request.isSweep();
+  }
+
+  @Override
   public Bytes requestId() {
     if (requestId == null) {
       requestId = Bytes.utf8(UUID.randomUUID().toString());
