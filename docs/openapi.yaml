@@ -1358,13 +1358,14 @@ components:
         committed: {$ref: "#/components/schemas/Committed"}
     LedgerEvent:
       type: object
-      description: A `heartbeat` has only a cursor. Every other type has `txid` and `at_ms`. Skip the types that you do not know.
+      description: A `heartbeat` has a cursor, and perhaps a head. Every other type has `txid` and `at_ms`. Skip the types that you do not know.
       required: [type, cursor]
       properties:
         type:
           type: string
           examples: [payment, netting, hold, hold_ended, funding, limit, freeze, rules, close, heartbeat]
         cursor: {type: string, description: Resumes just after this line.}
+        head: {type: string, description: "In a `heartbeat`, an unsigned head that reaches the cursor, if the request showed a head."}
         txid: {$ref: "#/components/schemas/TxId"}
         at_ms: {type: integer, format: int64}
         from: {type: string, description: The paying account of a `payment` or a `hold`.}
@@ -1398,6 +1399,7 @@ components:
       type: object
       required: [transactions, through]
       properties:
+        head: {type: string, description: "An unsigned head that reaches `through`, if the request showed a head."}
         through: {$ref: "#/components/schemas/TxId"}
         transactions:
           type: array

@@ -58,4 +58,4 @@ The cost to a cluster's throughput was not measured.
 - Copies of the nodes' machines have real keys and the real history. If they commit, their heads stop the original, which cannot tell that from having been set back itself.
 - A write of the last 100 ms may have only an unsigned head. Its client is refused, but the cluster serves the others.
 - The holder's write comes back by itself only if a head arrives before the first election. A running Java client dials again within a second, which is in time. A command that is run later finds a fork.
-- A node compares one old head at a time with its log on disk, for all identities together. One that finds no turn within 2 s is judged by its term alone.
+- A node compares one old head at a time with its log on disk, for all identities together. One that finds no turn within 2 s is [refused for now](bugs/unread-head-is-passed.md).

@@ -65,7 +65,15 @@ final class BackupDownload {
 
   private Channel channelOf(String node) {
     var ask = Request.newBuilder().setStatus(StatusRequest.getDefaultInstance());
-    return dispatcher.call(new Query<>(Route.only(node), ask, (reply, link) -> link.channel()));
+    return dispatcher.call(new Query<>(Route.only(node), ask, (reply, link) -> channelOf(link)));
+  }
+
+  /** A backup of a named version is how an operator saves either side of a fork. */
+  private Channel channelOf(Link link) {
+    if (!request.hasAt()) {
+      link.exchange().heads.requirePassed();
+    }
+    return link.channel();
   }
 
   private TxId from(Channel channel) throws IOException, InterruptedException {

@@ -20,13 +20,14 @@ public final class Events implements AutoCloseable {
         new FeedFailover<>(
             dispatcher,
             after,
-            (node, channel, cursor) ->
+            (node, channel, heads, cursor) ->
                 FeedStream.open(
                     node,
                     channel,
                     TidemarkGrpc.getEventsMethod(),
                     wanted.setAfter(cursor).build(),
-                    page -> page.getEventsCount() == 0),
+                    page -> page.getEventsCount() == 0,
+                    page -> heads.take(page.getHead())),
             EventPage::getCursor);
   }
 

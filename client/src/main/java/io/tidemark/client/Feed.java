@@ -22,13 +22,14 @@ public final class Feed implements AutoCloseable {
         new FeedFailover<>(
             dispatcher,
             after,
-            (node, channel, position) ->
+            (node, channel, heads, position) ->
                 FeedStream.open(
                     node,
                     channel,
                     TidemarkGrpc.getFeedMethod(),
                     wanted.setAfter(Wire.version(position)).build(),
-                    page -> page.getTransactionsCount() == 0),
+                    page -> page.getTransactionsCount() == 0,
+                    page -> heads.take(page.getHead())),
             page -> Wire.txId(page.getThrough()));
   }
 

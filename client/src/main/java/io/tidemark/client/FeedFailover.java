@@ -29,13 +29,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedFailover<P extends Message, C> implements AutoCloseable {
   interface Opener<P extends Message, C> {
-    FeedStream<P> open(String node, Channel channel, C after);
+    FeedStream<P> open(String node, Channel channel, FeedHeads heads, C after);
   }
 
   /** A node that cannot move the feed on says so sooner than this. */
   private static final long TRIAL_NANOS = Duration.ofSeconds(6).toNanos();
 
-  private record Source(String node, Channel channel, List<String> allNodes) {}
+  private record Source(String node, Channel channel, FeedHeads heads, List<String> allNodes) {}
 
   private final Dispatcher dispatcher;
   private final Opener<P, C> opener;
@@ -154,7 +154,7 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
     }
     node = found.node();
     openedAtNanos = System.nanoTime();
-    return opener.open(node, found.channel(), position);
+    return opener.open(node, found.channel(), found.heads(), position);
   }
 
   private @Nullable Source findSource(long deadlineNanos) throws InterruptedException {
@@ -171,7 +171,11 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
                   Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()),
                   (reply, link) -> {
                     link.exchange().heads.requirePassed();
-                    return new Source(link.name(), link.channel(), dispatcher.nodeNames());
+                    return new Source(
+                        link.name(),
+                        link.channel(),
+                        new FeedHeads(dispatcher, link),
+                        dispatcher.nodeNames());
                   }));
     }
     CompletableFuture<Source> search = source;

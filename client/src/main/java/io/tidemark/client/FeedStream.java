@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -30,31 +31,41 @@ final class FeedStream<P extends Message> extends ClientCall.Listener<P> {
   private final String node;
   private final ClientCall<?, P> call;
   private final Predicate<P> isEmpty;
+  private final Consumer<P> onArrival;
   private final AtomicLong heardAtNanos;
   private List<P> gathered = new ArrayList<>();
   private long gatheredBytes;
   private @Nullable TidemarkException end;
 
   private FeedStream(
-      String node, ClientCall<?, P> call, Predicate<P> isEmpty, AtomicLong heardAtNanos) {
+      String node,
+      ClientCall<?, P> call,
+      Predicate<P> isEmpty,
+      Consumer<P> onArrival,
+      AtomicLong heardAtNanos) {
+    this.onArrival = onArrival;
     this.node = node;
     this.call = call;
     this.isEmpty = isEmpty;
     this.heardAtNanos = heardAtNanos;
   }
 
-  /** Starts the call. {@code isEmpty} tells the pages that hold nothing but a position. */
+  /**
+   * Starts the call. {@code isEmpty} tells the pages that hold nothing but a position, and {@code
+   * onArrival} sees each page on the loop, before it can be taken.
+   */
   static <R, P extends Message> FeedStream<P> open(
       String node,
       Channel channel,
       MethodDescriptor<R, P> method,
       R request,
-      Predicate<P> isEmpty) {
+      Predicate<P> isEmpty,
+      Consumer<P> onArrival) {
     var heardAtNanos = new AtomicLong(System.nanoTime());
     ClientCall<R, P> call =
         Session.watched(channel, () -> heardAtNanos.set(System.nanoTime()))
             .newCall(method, CallOptions.DEFAULT);
-    var stream = new FeedStream<>(node, call, isEmpty, heardAtNanos);
+    var stream = new FeedStream<>(node, call, isEmpty, onArrival, heardAtNanos);
     call.start(stream, new Metadata());
     call.request(1);
     call.sendMessage(request);
@@ -95,7 +106,12 @@ final class FeedStream<P extends Message> extends ClientCall.Listener<P> {
   }
 
   @Override
-  public synchronized void onMessage(P page) {
+  public void onMessage(P page) {
+    onArrival.accept(page);
+    gather(page);
+  }
+
+  private synchronized void gather(P page) {
     if (!gathered.isEmpty() && isEmpty.test(gathered.get(gathered.size() - 1))) {
       gathered.remove(gathered.size() - 1); // The new page has a later position.
     }

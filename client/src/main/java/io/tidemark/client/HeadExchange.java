@@ -10,11 +10,8 @@ import io.tidemark.api.history.HistoryId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.HeadsChecked;
-import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.ShownHeads;
-import io.tidemark.wire.v1.Status;
-import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.Welcome;
 import java.util.List;
 import java.util.Optional;
@@ -45,6 +42,7 @@ final class HeadExchange {
   private @Nullable Epoch confirmedIn;
 
   private @Nullable Head nodesHead;
+  private boolean isNodesHeadKept;
   private String epochText = "";
   private ByteString keyLine = ByteString.EMPTY;
 
@@ -94,18 +92,37 @@ final class HeadExchange {
     if (message.hasHeadsChecked() && message.getHeadsChecked().getNumber() == number) {
       answered(message.getHeadsChecked());
     }
-    if (!message.getHead().isEmpty()) {
-      nodesHead = CarriedHead.parse(message.getHead(), this::readEpoch).head();
-      noticeEpoch(nodesHead.epoch());
-    }
-    if (nodesHead != null) {
-      keepCommitted(newestCommitted(message), nodesHead);
-    }
+    take(message.getHead(), newestCommitted(message));
     if (!message.getSignedHead().isEmpty()) {
       keyLine = message.getHeadKey().isEmpty() ? keyLine : message.getHeadKey();
       CarriedHead signed = SignedHeadCache.read(message.getSignedHead(), keyLine);
       noticeEpoch(signed.head().epoch());
       keeper.addSigned(signed, confirmed);
+    }
+  }
+
+  /** Takes the head of a page that has come beside the session. */
+  void receive(String token) {
+    take(token, TxId.ZERO);
+  }
+
+  /**
+   * Any reply or page may show a commit, so each head is kept. That waits until the node has found
+   * the client's, which its own might otherwise replace.
+   */
+  private void take(String token, TxId calledCommitted) {
+    if (!token.isEmpty()) {
+      nodesHead = CarriedHead.parse(token, this::readEpoch).head();
+      isNodesHeadKept = false;
+      noticeEpoch(nodesHead.epoch());
+    }
+    if (nodesHead == null) {
+      return;
+    }
+    boolean hasPassed = nodesHead.epoch().equals(confirmedIn);
+    if (!calledCommitted.equals(TxId.ZERO) || (hasPassed && !isNodesHeadKept)) {
+      keeper.addUnsigned(nodesHead.reaching(calledCommitted), confirmed);
+      isNodesHeadKept = true;
     }
   }
 
@@ -139,6 +156,7 @@ final class HeadExchange {
     awaitsAnswer = false;
     refusal = answer.hasFailure() ? Wire.exception(answer.getFailure()) : null;
     if (refusal != null || answer.getEpoch().isEmpty()) {
+      confirmedIn = null;
       return;
     }
     Epoch epoch = Epoch.parse(answer.getEpoch());
@@ -158,41 +176,18 @@ final class HeadExchange {
     return IntStream.range(0, shown.size()).filter(indexes::contains).mapToObj(shown::get).toList();
   }
 
-  private void keepCommitted(TxId id, Head given) {
-    if (id.equals(TxId.ZERO)) {
-      return;
-    }
-    Head head = given;
-    if (id.compareTo(given.id()) > 0) {
-      // The node passed on its leader's word, and has no hash for it.
-      head =
-          id.term() == given.id().term()
-              ? new Head(given.epoch(), id, 0, given.termStart(), given.termHash())
-              : new Head(given.epoch(), id, 0);
-    }
-    keeper.addUnsigned(head, confirmed);
-  }
-
   private static TxId newestCommitted(ServerMessage message) {
-    Version newest = Version.getDefaultInstance();
+    TxId newest = TxId.ZERO;
     for (int i = 0; i < message.getRepliesCount(); i++) {
-      Reply reply = message.getReplies(i);
-      newest =
-          reply.hasWrite()
-              ? later(newest, reply.getWrite().getStatus(), reply.getWrite().getTxid())
-              : later(newest, reply.getTx().getStatus(), reply.getTx().getTxid());
+      newest = later(newest, Wire.calledCommitted(message.getReplies(i)));
     }
     for (int i = 0; i < message.getFinalsCount(); i++) {
-      newest = later(newest, message.getFinals(i).getStatus(), message.getFinals(i).getTxid());
+      newest = later(newest, Wire.calledCommitted(message.getFinals(i)));
     }
-    return Wire.txId(newest);
+    return newest;
   }
 
-  private static Version later(Version known, Status status, Version id) {
-    boolean isLater =
-        id.getTerm() == known.getTerm()
-            ? id.getSeqno() > known.getSeqno()
-            : id.getTerm() > known.getTerm();
-    return status == Status.STATUS_COMMITTED && isLater ? id : known;
+  private static TxId later(TxId one, TxId other) {
+    return one.compareTo(other) < 0 ? other : one;
   }
 }

@@ -23,13 +23,15 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the heads that clients name. One that is ahead of this node waits for the node to catch
- * up, and one that has left memory is compared with the log on disk.
+ * up, and one that has left memory is compared with the log on disk. A head whose log is there is
+ * never passed unread.
  */
 public final class HeadChecks {
   static final int CAPACITY = 4096;
@@ -44,6 +46,7 @@ public final class HeadChecks {
     final CompletableFuture<HeadVerdict> result = new CompletableFuture<>();
     HashCheck onDisk = HashCheck.UNKNOWN;
     boolean isRead;
+    boolean hasReadFailed;
 
     Check(Head head, @Nullable Floor proved, long deadlineNanos) {
       this.head = head;
@@ -130,23 +133,39 @@ public final class HeadChecks {
     }
     boolean isOnDisk =
         verdict == HeadVerdict.TOO_OLD && !check.isRead && seqno >= log.base().seqno();
-    if (isOnDisk && reading == null) {
+    boolean awaitsDisk = isOnDisk && !check.hasReadFailed;
+    if (awaitsDisk && reading == null) {
       read(check);
     }
-    if ((isOnDisk || verdict == HeadVerdict.AHEAD) && nowNanos < check.deadlineNanos) {
+    if ((awaitsDisk || verdict == HeadVerdict.AHEAD) && nowNanos < check.deadlineNanos) {
       return false;
     }
     if (check.equals(reading)) {
       reading = null;
     }
-    if (verdict == HeadVerdict.CONTAINED
-        && contained.add(check.head)
-        && contained.size() > CAPACITY) {
-      contained.removeFirst();
+    if (verdict == HeadVerdict.CONTAINED) {
+      remember(check.head);
     }
     size.decrementAndGet();
-    check.result.complete(verdict);
+    if (isOnDisk) {
+      check.result.completeExceptionally(unread(check));
+    } else {
+      check.result.complete(verdict);
+    }
     return true;
+  }
+
+  private void remember(Head head) {
+    if (contained.add(head) && contained.size() > CAPACITY) {
+      contained.removeFirst();
+    }
+  }
+
+  private static TidemarkException unread(Check check) {
+    return TidemarkException.unavailable(
+        "this node could not compare your head %s with its log (%s); try again, or ask another"
+            .formatted(
+                check.head.id(), check.hasReadFailed ? "a read failed" : "its disk is busy"));
   }
 
   private HeadVerdict judge(Check check) {
@@ -165,12 +184,23 @@ public final class HeadChecks {
   private void read(Check check) {
     reading = check;
     var found = new AtomicReference<>(HashCheck.UNKNOWN);
+    var failed = new AtomicBoolean();
     environment.offload(
-        () -> found.set(compare(check.head, environment.logReader())),
+        () -> {
+          try {
+            found.set(compare(check.head, environment.logReader()));
+          } catch (DamagedLogException | UncheckedIOException | IllegalArgumentException _) {
+            failed.set(true);
+          }
+        },
         () -> {
           check.onDisk = Objects.requireNonNull(found.get());
-          check.isRead = true;
+          check.hasReadFailed = failed.get();
+          check.isRead = !check.hasReadFailed;
           show(check);
+          if (check.result.isDone() && judge(check) == HeadVerdict.CONTAINED) {
+            remember(check.head); // So that a disk which is always late still lets the retry pass.
+          }
         });
   }
 
@@ -181,10 +211,7 @@ public final class HeadChecks {
       return !next.isEmpty() && next.getFirst().firstSeqno() <= seqno
           ? HashCheck.DIFFERS
           : HashCheck.of(head, disk.positionAt(seqno));
-    } catch (TrimmedException
-        | DamagedLogException
-        | UncheckedIOException
-        | IllegalArgumentException _) {
+    } catch (TrimmedException _) {
       return HashCheck.UNKNOWN;
     }
   }

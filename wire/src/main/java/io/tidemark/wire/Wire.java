@@ -19,6 +19,7 @@ import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.TxReply;
 import io.tidemark.wire.v1.Version;
 import java.time.Duration;
 
@@ -162,5 +163,17 @@ public final class Wire {
             ? reply.getGet().getPoint()
             : reply.hasQuery() ? reply.getQuery().getPoint() : reply.getPage().getPoint();
     return txId(point.getAsOf());
+  }
+
+  /** The ID that a write's or a status's reply calls Committed, or 0.0. */
+  public static TxId calledCommitted(Reply reply) {
+    if (reply.getWrite().getStatus() == Status.STATUS_COMMITTED) {
+      return txId(reply.getWrite().getTxid());
+    }
+    return calledCommitted(reply.getTx());
+  }
+
+  public static TxId calledCommitted(TxReply reply) {
+    return reply.getStatus() == Status.STATUS_COMMITTED ? txId(reply.getTxid()) : TxId.ZERO;
   }
 }

@@ -17,4 +17,14 @@ public record Head(Epoch epoch, TxId id, long logHash, long termStart, long term
   public Head(Epoch epoch, TxId id, long logHash) {
     this(epoch, id, logHash, 0, 0);
   }
+
+  /** This head, or one without a hash for a later ID that is Committed on the leader's word. */
+  public Head reaching(TxId committed) {
+    if (committed.compareTo(id) <= 0) {
+      return this;
+    }
+    return committed.term() == id.term()
+        ? new Head(epoch, committed, 0, termStart, termHash)
+        : new Head(epoch, committed, 0);
+  }
 }

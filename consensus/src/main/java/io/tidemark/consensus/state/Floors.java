@@ -180,10 +180,16 @@ public final class Floors {
     saveNow = true;
   }
 
-  /** Until the cluster keeps heads, only what release 0.2.0 can read: one ID. */
+  /**
+   * Until the cluster keeps heads, only what release 0.2.0 can read: one ID. A head that a client
+   * has shown proves that it does. An empty log cannot tell, and one ID would lose the head's
+   * history.
+   */
   private List<Floor> toSave() {
     Stream<Kept> due = all.stream().filter(kept -> kept.saved);
-    if (log.keepsHeads()) {
+    if (log.keepsHeads()
+        || log.history() == null
+        || all.stream().anyMatch(kept -> !kept.floor.serial().isEmpty())) {
       return due.map(kept -> kept.floor).toList();
     }
     return due

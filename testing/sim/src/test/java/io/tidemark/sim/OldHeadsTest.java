@@ -3,6 +3,7 @@ package io.tidemark.sim;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.HeadVerdict;
@@ -51,12 +52,32 @@ class OldHeadsTest {
 
   @Test
   void anotherHashAtAKnownIdIsContradicted() {
-    Head known = seen.getFirst();
-    var other =
-        new Head(
-            known.epoch(), known.id(), known.logHash() + 1, known.termStart(), known.termHash());
+    assertThat(s.verdict(judge(otherThan(seen.getFirst())))).isEqualTo(HeadVerdict.CONTRADICTED);
+  }
 
-    assertThat(s.verdict(judge(other))).isEqualTo(HeadVerdict.CONTRADICTED);
+  @Test
+  void aHeadWhoseLogCannotBeReadIsNotPassed() {
+    node.folder().disk().failReads(1);
+    assertThatThrownBy(() -> s.verdict(judge(otherThan(unseen))))
+        .hasMessageContaining("a read failed");
+
+    node.folder().disk().failReads(0);
+    assertThat(s.verdict(judge(otherThan(unseen)))).isEqualTo(HeadVerdict.CONTRADICTED);
+  }
+
+  @Test
+  void aHeadThatGetsNoTurnAtTheDiskIsNotPassed() {
+    var verdicts = Stream.generate(() -> judge(otherThan(unseen))).limit(4000).toList();
+    s.run(ofSeconds(3));
+
+    assertThat(verdicts)
+        .noneMatch(each -> !each.isCompletedExceptionally() && each.join().isHeld());
+    assertThat(verdicts).anyMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  private static Head otherThan(Head known) {
+    return new Head(
+        known.epoch(), known.id(), known.logHash() + 1, known.termStart(), known.termHash());
   }
 
   private Head commitAndShow() {

@@ -104,6 +104,22 @@ class ShownHeadsTest {
   }
 
   @Test
+  void aNodeWithAnEmptyDiskKeepsAHeadThroughARestart() {
+    all.forEach(Machine::powerOff);
+    follower.wipe();
+    s.run(ofSeconds(1));
+    follower.start();
+    s.verdict(s.show(follower, last, signer));
+
+    follower.powerOff();
+    s.run(ofSeconds(1));
+    follower.start();
+    s.run(ofSeconds(3));
+
+    assertThat(savedFloors(follower)).extracting(Floor::head).contains(last);
+  }
+
+  @Test
   void aHeadOfARevokedKeyStopsNothingThoughACutOffNodeBelievedIt() {
     s.isolate(follower);
     s.allBut(follower).forEach(machine -> machine.revoked().add(signer.serial()));

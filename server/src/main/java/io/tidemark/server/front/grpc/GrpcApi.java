@@ -241,18 +241,32 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
 
   @Override
   public void feed(FeedRequest request, StreamObserver<FeedPage> pages) {
-    GrpcPump.start(callContext(), caller -> heads().guard(operations.feed(caller, request)), pages);
+    GrpcPump.start(
+        callContext(),
+        caller -> {
+          HeadHeaders heads = heads();
+          return heads.guard(operations.feed(caller, request), heads::stamp);
+        },
+        pages);
   }
 
   @Override
   public void events(EventsRequest request, StreamObserver<EventPage> pages) {
     GrpcPump.start(
-        callContext(), caller -> heads().guard(operations.events(caller, request)), pages);
+        callContext(),
+        caller -> {
+          HeadHeaders heads = heads();
+          return heads.guard(operations.events(caller, request), heads::stamp);
+        },
+        pages);
   }
 
   @Override
   public void backup(BackupRequest request, StreamObserver<BackupChunk> chunks) {
-    GrpcPump.start(callContext(), caller -> operations.backup(caller, request), chunks);
+    GrpcPump.start(
+        callContext(),
+        caller -> heads().guard(operations.backup(caller, request), chunk -> chunk),
+        chunks);
   }
 
   private <T> void unary(Request.Builder request, Function<Reply, T> part, StreamObserver<T> out) {

@@ -23,7 +23,11 @@ public final class GivenHeads {
   private static final Executor SOON = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
   private static final int TRIES = 200;
 
-  record Unsigned(Head head, String token) {}
+  record Unsigned(Head head, String token) {
+    String tokenReaching(TxId id) {
+      return id.compareTo(head.id()) <= 0 ? token : CarriedHead.unsigned(head.reaching(id)).token();
+    }
+  }
 
   /**
    * A signed head, whole and in two parts.

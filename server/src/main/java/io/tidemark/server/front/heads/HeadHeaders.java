@@ -4,6 +4,8 @@ import com.google.common.base.Splitter;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.util.AsciiString;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.api.history.CarriedHead;
 import io.tidemark.server.front.heads.GivenHeads.Signed;
 import io.tidemark.server.front.heads.GivenHeads.Unsigned;
@@ -14,6 +16,9 @@ import io.tidemark.server.front.request.ClientErrors;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.front.request.SingleRequest;
 import io.tidemark.server.front.request.Source;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.EventPage;
+import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import java.util.List;
@@ -22,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +44,7 @@ public final class HeadHeaders {
   private final CallContext callContext;
   private final List<CarriedHead> shown;
   private final CompletableFuture<List<Finding>> findings;
+  private volatile boolean saysLost;
 
   /** Begins to check what the call shows. Throws if a header holds something else. */
   public HeadHeaders(Heads heads, ServiceRequestContext context) {
@@ -52,11 +59,28 @@ public final class HeadHeaders {
                   .flatMap(name -> headers.getAll(name).stream())
                   .flatMap(LIST::splitToStream)
                   .toList());
-      findings = heads.shown().check(callContext.caller().account(), shown);
+      findings =
+          heads
+              .shown()
+              .check(callContext.caller().account(), shown)
+              .thenApply(found -> requireReached(heads.shown(), found));
     } else {
       shown = List.of();
       findings = CompletableFuture.completedFuture(List.of());
     }
+  }
+
+  private List<Finding> requireReached(ShownHeads checker, List<Finding> found) {
+    TidemarkException refusal = checker.notReached(shown, found);
+    if (refusal != null) {
+      throw refusal;
+    }
+    return found;
+  }
+
+  /** Whether the caller has shown a head, and so keeps them. */
+  public boolean areKept() {
+    return !shown.isEmpty();
   }
 
   /** As {@link SingleRequest#run}, once the heads have passed. */
@@ -65,23 +89,39 @@ public final class HeadHeaders {
     return (ShownHeads.mustWait(request) ? oncePassed(run) : run.get())
         .handle(
             (reply, thrown) -> {
-              answer(request.hasHead());
+              answer(request.hasHead(), thrown == null ? Wire.calledCommitted(reply) : TxId.ZERO);
               return thrown == null ? reply : ClientErrors.reply(request.getTag(), thrown);
             });
   }
 
-  /** The source, giving nothing until the heads have passed. */
-  public <T> Source<T> guard(Source<T> source) {
+  /** Adds a head to a page that has just been made. */
+  public FeedPage stamp(FeedPage page) {
+    return page.toBuilder().setHead(token()).build();
+  }
+
+  public EventPage stamp(EventPage page) {
+    return page.toBuilder().setHead(token()).build();
+  }
+
+  private String token() {
+    Unsigned unsigned = given.unsigned();
+    return unsigned == null ? "" : unsigned.token();
+  }
+
+  /** The source, giving nothing until the heads have passed, and then each part with its stamp. */
+  public <T> Source<T> guard(Source<T> source, UnaryOperator<T> stamp) {
     return new Source<>() {
       private boolean started;
 
       @Override
       public CompletableFuture<Optional<T>> next() {
-        if (started) {
-          return source.next();
-        }
+        CompletableFuture<Optional<T>> part = started ? source.next() : first();
+        return part.thenApply(made -> made.map(stamp));
+      }
+
+      private CompletableFuture<Optional<T>> first() {
         started = true;
-        return oncePassed(source::next).whenComplete((_, _) -> answer(false));
+        return oncePassed(source::next).whenComplete((_, _) -> answer(false, TxId.ZERO));
       }
 
       @Override
@@ -101,6 +141,7 @@ public final class HeadHeaders {
         .thenCompose(
             givenUp -> {
               if (givenUp >= 0) {
+                saysLost = true;
                 throw ShownHeads.lost(
                     shown.get(givenUp).head(),
                     "the cluster was recovered or restored to a point before it. To go on, show"
@@ -111,16 +152,22 @@ public final class HeadHeaders {
   }
 
   /** A signed head is long, so it goes only to a client that asks, or shows an older one. */
-  private void answer(boolean asksForSigned) {
+  private void answer(boolean asksForSigned, TxId calledCommitted) {
     Unsigned unsigned = given.unsigned();
-    if (unsigned == null || findings.state() != Future.State.SUCCESS) {
+    if (unsigned == null || !mayReplaceShown()) {
       return;
     }
-    context.setAdditionalResponseHeader(UNSIGNED, unsigned.token());
+    context.setAdditionalResponseHeader(UNSIGNED, unsigned.tokenReaching(calledCommitted));
     Signed signed = asksForSigned || !shown.isEmpty() ? given.signed() : null;
     if (signed != null && (asksForSigned || replacesAShownOne(signed))) {
       context.setAdditionalResponseHeader(SIGNED, signed.token());
     }
+  }
+
+  /** A head that was given up is replaced only by the reply that says so. */
+  private boolean mayReplaceShown() {
+    return findings.state() == Future.State.SUCCESS
+        && (saysLost || !findings.resultNow().contains(Finding.GIVEN_UP));
   }
 
   private boolean replacesAShownOne(Signed signed) {

@@ -1,6 +1,5 @@
 package io.tidemark.server.front.heads;
 
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.history.CarriedHead;
@@ -191,19 +190,21 @@ public final class SessionHeads {
 
   private void finish(CompletableFuture<List<Finding>> findings) {
     HeadsChecked.Builder checked = HeadsChecked.newBuilder().setNumber(number);
-    TidemarkException refusal = null;
-    if (findings.isCompletedExceptionally()) {
-      refusal = ClientErrors.explain(findings.exceptionNow());
-      checked.setFailure(Wire.failure(refusal));
-    } else {
+    boolean isOnTheirBranch = !findings.isCompletedExceptionally();
+    TidemarkException refusal =
+        isOnTheirBranch
+            ? heads.shown().notReached(shown, findings.resultNow())
+            : ClientErrors.explain(findings.exceptionNow());
+    if (refusal == null) {
       describe(findings.resultNow(), checked);
+    } else {
+      checked.setFailure(Wire.failure(refusal));
     }
     state = refusal == null ? State.PASSED : State.FAILED;
     answer = checked.build();
     for (Request request = held.poll(); request != null; request = held.poll()) {
       budget(request).release(cost(request));
-      if (refusal != null
-          && !(refusal.code() == ErrorCode.UNAVAILABLE && heads.shown().isAboutACommit(request))) {
+      if (refusal != null && !(isOnTheirBranch && heads.shown().isAboutACommit(request))) {
         refuse(request, refusal);
       } else if (!session.isGone()) {
         handler.accept(session, request);
@@ -219,7 +220,7 @@ public final class SessionHeads {
       switch (findings.get(i)) {
         case GIVEN_UP -> checked.addGivenUp(i);
         case REVOKED -> checked.addRevoked(i);
-        case CONTAINED -> {}
+        case CONTAINED, NOT_REACHED -> {}
       }
     }
   }

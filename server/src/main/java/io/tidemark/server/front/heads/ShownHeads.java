@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the heads that a client shows. A signed one that the log lacks is verified and given to
@@ -37,7 +38,9 @@ public final class ShownHeads {
   enum Finding {
     CONTAINED,
     GIVEN_UP,
-    REVOKED
+    REVOKED,
+    /** The log leads up to the head, and has not reached it. */
+    NOT_REACHED
   }
 
   private final ReplicaService replica;
@@ -48,12 +51,20 @@ public final class ShownHeads {
     this.verifier = verifier;
   }
 
-  /** The node's status and the administrators' calls do not wait: they are how a stop is ended. */
+  /** All requests wait but for the node's status and the calls by which a stop is ended. */
   static boolean mustWait(Request request) {
     return switch (request.getOperationCase()) {
-      case WRITE, GET, SCAN, INDEX, TABLES, QUERY, LOOK_UP, HISTORY, PIN, TX, HEAD, RECEIPT ->
-          !request.getDespiteHeads();
-      default -> false;
+      case STATUS,
+          TRANSFER_LEADER,
+          RECOVER,
+          FOUND,
+          CHANGE_MEMBER,
+          REVOKE,
+          REPORT_ACT,
+          ARCHIVE_TAKE_OVER,
+          ARCHIVE_WAIVE ->
+          false;
+      default -> !request.getDespiteHeads();
     };
   }
 
@@ -74,6 +85,14 @@ public final class ShownHeads {
     return named.getSeqno() > 0
         && named.getTerm() > 0
         && replica.replicaStatus().finalStatus(Wire.txId(named)) == TxStatus.COMMITTED;
+  }
+
+  /** The error for a client with a head that this node has not reached, or null. */
+  @Nullable TidemarkException notReached(List<CarriedHead> heads, List<Finding> findings) {
+    int first = findings.indexOf(Finding.NOT_REACHED);
+    return first < 0
+        ? null
+        : refusal(heads.get(first).head(), HeadVerdict.AHEAD, replica.replicaStatus());
   }
 
   static List<CarriedHead> parse(List<String> tokens) {
@@ -173,6 +192,11 @@ public final class ShownHeads {
   }
 
   private Finding finding(Head head, HeadVerdict verdict) {
+    // A log that lacks the head's term may be of the other side of a fork.
+    if (verdict == HeadVerdict.AHEAD
+        && head.id().term() == replica.replicaStatus().committed().term()) {
+      return Finding.NOT_REACHED;
+    }
     return switch (verdict) {
       case CONTAINED, TOO_OLD -> Finding.CONTAINED;
       case GIVEN_UP -> Finding.GIVEN_UP;

@@ -12,21 +12,32 @@ import io.tidemark.api.procedure.EventType;
 import io.tidemark.wire.v1.Event;
 import io.tidemark.wire.v1.EventPage;
 
-/** Writes events as lines of JSON. A page that has none becomes one heartbeat, with its cursor. */
+/**
+ * Writes events as lines of JSON. A page that has none becomes one heartbeat, with its cursor. One
+ * that has a head ends with a heartbeat, which carries that.
+ */
 record EventLines(boolean numbersAsStrings) {
   HttpData of(EventPage page) {
     if (page.getEventsCount() == 0) {
-      return Responses.line(
-          Json.MAPPER
-              .createObjectNode()
-              .put("type", EventType.HEARTBEAT)
-              .put("cursor", page.getCursor()));
+      return heartbeat(page);
     }
     ByteBuf lines = PooledByteBufAllocator.DEFAULT.directBuffer(page.getSerializedSize());
     for (Event event : page.getEventsList()) {
       lines.writeBytes(json(event).asReadOnlyByteBuffer()).writeByte('\n');
     }
+    if (page.hasHead()) {
+      lines.writeBytes(heartbeat(page).array());
+    }
     return HttpData.wrap(lines);
+  }
+
+  private static HttpData heartbeat(EventPage page) {
+    ObjectNode line =
+        Json.MAPPER
+            .createObjectNode()
+            .put("type", EventType.HEARTBEAT)
+            .put("cursor", page.getCursor());
+    return Responses.line(page.hasHead() ? line.put("head", page.getHead()) : line);
   }
 
   /** The page as one line, with its events and its cursor. */

@@ -33,7 +33,9 @@ import io.tidemark.server.front.request.Source;
 import io.tidemark.store.Catalogs;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.BackupRequest;
+import io.tidemark.wire.v1.EventPage;
 import io.tidemark.wire.v1.EventsRequest;
+import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -113,26 +115,38 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
     var target = new Target(context.rawPath());
     boolean quote = NumbersAsStrings.areAskedFor(context.path(), target);
     return switch (HttpRoutes.parse(target, http.headers(), body)) {
-      case FeedRequest feed ->
-          follow(
-              callContext,
-              target,
-              heads(context).guard(operations.feed(callContext.caller(), feed)),
-              Responses::line,
-              page -> page.getTransactionsCount() > 0);
-      case EventsRequest events ->
-          follow(
-              callContext,
-              target,
-              heads(context).guard(operations.events(callContext.caller(), events)),
-              target.asksForOnePage()
-                  ? new EventLines(quote)::asOneObject
-                  : new EventLines(quote)::of,
-              page -> page.getEventsCount() > 0);
+      case FeedRequest feed -> {
+        HeadHeaders heads = heads(context);
+        Source<FeedPage> pages =
+            asked(
+                target,
+                operations.feed(callContext.caller(), feed),
+                page -> page.getTransactionsCount() > 0);
+        yield follow(
+            callContext,
+            target,
+            heads.guard(pages, page -> heads.areKept() ? heads.stamp(page) : page),
+            Responses::line);
+      }
+      case EventsRequest events -> {
+        HeadHeaders heads = heads(context);
+        var lines = new EventLines(quote);
+        Source<EventPage> pages =
+            asked(
+                target,
+                operations.events(callContext.caller(), events),
+                page -> page.getEventsCount() > 0);
+        yield follow(
+            callContext,
+            target,
+            heads.guard(pages, page -> heads.areKept() ? heads.stamp(page) : page),
+            target.asksForOnePage() ? lines::asOneObject : lines::of);
+      }
       case BackupRequest backup ->
           new HttpPump<>(
                   callContext,
-                  operations.backup(callContext.caller(), backup),
+                  heads(context)
+                      .guard(operations.backup(callContext.caller(), backup), chunk -> chunk),
                   MediaType.OCTET_STREAM,
                   chunk -> HttpData.wrap(chunk.getData().toByteArray()))
               .start();
@@ -157,15 +171,14 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
     return render(context.request().headers(), request, reply);
   }
 
+  private static <T> Source<T> asked(Target target, Source<T> pages, Predicate<T> hasNews) {
+    return target.asksForOnePage() ? new OnePage<>(pages, hasNews) : pages;
+  }
+
   private static <T extends Message> HttpResponse follow(
-      CallContext call,
-      Target target,
-      Source<T> pages,
-      Function<T, HttpData> encode,
-      Predicate<T> hasNews) {
-    return target.asksForOnePage()
-        ? new HttpPump<>(call, new OnePage<>(pages, hasNews), MediaType.JSON, encode).start()
-        : new HttpPump<>(call, pages, JSON_LINES, encode).start();
+      CallContext call, Target target, Source<T> pages, Function<T, HttpData> encode) {
+    MediaType type = target.asksForOnePage() ? MediaType.JSON : JSON_LINES;
+    return new HttpPump<>(call, pages, type, encode).start();
   }
 
   private HttpResponse exchange(ServiceRequestContext context, Request request, boolean quote) {

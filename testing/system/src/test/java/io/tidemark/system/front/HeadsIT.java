@@ -14,15 +14,22 @@ import io.tidemark.api.history.CarriedHead;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
+import io.tidemark.client.Feed;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.HeadRequest;
+import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
+import io.tidemark.wire.v1.ServerMessage;
+import io.tidemark.wire.v1.ShownHeads;
+import io.tidemark.wire.v1.TxRequest;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -98,6 +105,81 @@ class HeadsIT {
       assertThat(client.heads().toString()).doesNotContain(":0:");
     }
     Await.until("a signed head", PATIENCE, () -> !client.heads().awaitsSignature());
+  }
+
+  @Test
+  void aJavaClientThatOnlyReadsKeepsAHeadOfWhatItSaw() {
+    TidemarkClient client = rig.client(rig.follower());
+    for (int i = 0; i < 20; i++) {
+      TxId id = txid(put());
+      client.get("notes", Bytes.utf8("heads"), View.LINEARIZABLE);
+      assertThat(client.heads().committed()).isGreaterThanOrEqualTo(id);
+    }
+  }
+
+  @Test
+  void aJavaClientThatOnlyListensKeepsAHeadAndGetsASignature() throws InterruptedException {
+    TidemarkClient client = rig.client(rig.follower());
+    try (Feed feed = client.feed(txid(put()), List.of("notes"))) {
+      for (int i = 0; i < 20; i++) {
+        TxId id = txid(put());
+        while (feed.position().compareTo(id) < 0) {
+          feed.poll(PATIENCE);
+        }
+        assertThat(client.heads().committed()).isGreaterThanOrEqualTo(id);
+      }
+      Await.until("a signed head", PATIENCE, () -> !client.heads().awaitsSignature());
+    }
+  }
+
+  @Test
+  void aStreamGivesHeadsToACallerThatShowsOne() {
+    for (String path : List.of("/v1/feed", "/v1/ledger/events")) {
+      try (Stream<String> lines =
+          node.send("GET", path, "", BodyHandlers.ofLines(), UNSIGNED, header(put(), UNSIGNED))
+              .body()) {
+        TxId id = txid(put());
+        Stream<Head> heads =
+            lines.map(line -> CarriedHead.parse(new Https.Answer(200, line).text("head")).head());
+        assertThat(heads.anyMatch(head -> head.id().compareTo(id) >= 0)).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void everyOperationFailsForALostHeadButThoseThatEndAStop() throws IOException {
+    EveryCall.assertThatNoneHidesTheLoss(
+        rig.cluster.file(), rig.leader(), CarriedHead.unsigned(contradicted()).token());
+  }
+
+  @Test
+  void aNodeThatDoesNotServeAnswersNothingToASessionWhoseHeadItContradicts() throws Exception {
+    Head head = contradicted();
+    String lone = rig.follower();
+    rig.awaitCaughtUp();
+    rig.cluster.process(lone).stop();
+    rig.cluster.network().partition(List.of(lone));
+    rig.cluster.start(List.of(lone));
+    try {
+      rig.cluster.nodes().awaitStatus(lone);
+      var session = rig.grpc(lone, rig.admin()).session();
+      session.write(
+          ClientMessage.newBuilder()
+              .setHeads(ShownHeads.newBuilder().addHeads(CarriedHead.unsigned(head).token()))
+              .addRequests(
+                  Request.newBuilder()
+                      .setTx(TxRequest.newBuilder().setTxid(Wire.version(head.id()))))
+              .build());
+      ServerMessage message = session.read();
+      while (message.getRepliesCount() == 0) {
+        message = session.read();
+      }
+      session.cancel("answered", null);
+
+      assertThat(message.getReplies(0).getFailure().getCode()).isEqualTo("UNAVAILABLE");
+    } finally {
+      rig.heal();
+    }
   }
 
   @Test

@@ -170,6 +170,7 @@ class SetBackClusterIT {
           .singleElement()
           .matches(news -> news.lost().orElseThrow().compareTo(paid) >= 0);
     }
+    EveryCall.assertThatNoneHidesTheLoss(cluster.file(), all.getFirst(), header(heads, UNSIGNED));
     HttpResponse<String> refused = get(READ, SIGNED, header(heads, SIGNED));
     assertThat(refused.statusCode()).isEqualTo(410);
     assertThat(get(READ, SIGNED, header(refused, SIGNED)).statusCode()).isEqualTo(404);
