@@ -77,7 +77,7 @@ public final class DataFolder implements AutoCloseable {
   /** A checkpoint is linked out of the engine's folder, and a peer's is renamed into it. */
   private void requireOneVolume() {
     try {
-      if (Files.exists(enginePath())
+      if (!Files.notExists(enginePath())
           && !Files.getAttribute(enginePath(), "unix:dev")
               .equals(Files.getAttribute(path, "unix:dev"))) {
         throw new RefusedException(
@@ -222,7 +222,7 @@ public final class DataFolder implements AutoCloseable {
    */
   public Path logLinksPath() {
     try {
-      return Files.exists(logPath())
+      return !Files.notExists(logPath())
               && !Files.getFileStore(logPath()).equals(Files.getFileStore(path))
           ? logPath().resolve(".unflushed")
           : path.resolve("unflushed");

@@ -230,6 +230,11 @@ public final class StoredTable {
     return new Row(key, value.bytes(), value.version());
   }
 
+  /** All of the range's rows, in order. Throws {@code TOO_OLD} if some may have retired. */
+  public Cursor cursor(StoredReader reader, KeyRange range) {
+    return cursor(reader, range, Order.FORWARD, false);
+  }
+
   private Cursor cursor(StoredReader reader, KeyRange range, Order order, boolean skipsRetired) {
     Span span = span(range);
     if (frozen == null) {

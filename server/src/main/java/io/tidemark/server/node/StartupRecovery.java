@@ -109,7 +109,7 @@ record StartupRecovery(DataFolder folder, Witness witness, boolean hasPeers, Par
   /** In one step, so that a crash leaves no part that could pass for the whole. */
   static void deleteState(DataFolder folder) throws IOException {
     Path doomed = folder.path().resolve(DELETED);
-    if (Files.exists(folder.enginePath())) {
+    if (Trees.exists(folder.enginePath())) {
       Files.move(folder.enginePath(), doomed);
       FileDisk.sync(folder.path());
       Trees.delete(doomed);

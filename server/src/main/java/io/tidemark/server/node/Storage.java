@@ -178,7 +178,7 @@ record Storage(
     Path target = Files.createTempDirectory(aside, "");
     // The log goes first: an engine without its log is found damaged again after a crash here.
     for (Path part : List.of(folder.logLinksPath(), folder.logPath(), folder.enginePath())) {
-      if (Files.exists(part)) {
+      if (Trees.exists(part)) {
         Files.move(part, target.resolve(part.getFileName()));
         FileDisk.sync(folder.path());
       }

@@ -9,6 +9,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.engine.rocks.files.StateFolder;
+import io.tidemark.store.os.Trees;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -70,7 +71,7 @@ final class StoreFolder implements AutoCloseable {
   /** Within a process RocksDB's lock goes by the path's text, and this by the file. */
   private static synchronized StoreFolder claim(Path root, StateFolder state) throws IOException {
     Path file = root.resolve(LOCK);
-    if (Files.exists(file) && OPEN_HERE.containsKey(identityOf(file))) {
+    if (Trees.exists(file) && OPEN_HERE.containsKey(identityOf(file))) {
       throw refusal(root, EngineException.Kind.FAILED, ALREADY_OPEN);
     }
     FileChannel lock = FileChannel.open(file, CREATE, WRITE);
@@ -132,7 +133,7 @@ final class StoreFolder implements AutoCloseable {
   /** Comes before the engine's opening, which would delete the files that it does not know of. */
   private void requireLastCommit(Path database) throws IOException {
     Path file = root.resolve(COMMITTED);
-    if (!Files.exists(file)) {
+    if (!Trees.exists(file)) {
       return;
     }
     var record = ByteBuffer.wrap(Files.readAllBytes(file));

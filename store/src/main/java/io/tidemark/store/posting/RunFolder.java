@@ -1,7 +1,7 @@
 package io.tidemark.store.posting;
 
-import com.google.common.io.MoreFiles;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +26,7 @@ final class RunFolder {
     List<RunFile> found = new ArrayList<>();
     List<RunFile> sound = new ArrayList<>();
     try {
-      for (Path path : Files.isDirectory(folder) ? MoreFiles.listFiles(folder) : List.<Path>of()) {
+      for (Path path : Trees.list(folder)) {
         openOrDelete(path, found);
       }
       found.sort(Comparator.comparingLong(RunFile::after).thenComparingLong(run -> -run.through()));

@@ -44,6 +44,17 @@ class StoreFolderTest {
     assertThat(own).hasContent("mine");
   }
 
+  /** A link to itself gives an error wherever a bad sector in the folder would. */
+  @Test
+  void aRecordOfTheLastCommitThatCannotBeExaminedIsNotTakenForNone() throws IOException {
+    Path record = folder.resolve("tidemark.committed");
+    Files.delete(record);
+    Files.createSymbolicLink(record, record);
+
+    assertThatThrownBy(() -> EmbeddedStore.open(folder, NOTES).close())
+        .isInstanceOf(EngineException.class);
+  }
+
   @Test
   void aFolderThatIsOpenIsRefusedUnderAnyName() throws IOException {
     Path link = Files.createSymbolicLink(temp.resolve("link"), folder);

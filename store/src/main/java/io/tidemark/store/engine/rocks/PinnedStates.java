@@ -4,12 +4,10 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.os.Trees;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -35,12 +33,16 @@ final class PinnedStates implements AutoCloseable {
 
   /** Opens those of an earlier start. A name with a dot is that of an unfinished checkpoint. */
   void resume() {
-    for (File folder : Objects.requireNonNullElse(root.toFile().listFiles(), new File[0])) {
-      if (folder.getName().contains(".")) {
-        delete(folder.toPath());
-      } else {
-        open(folder.toPath(), _ -> {});
+    try {
+      for (Path folder : Trees.list(root)) {
+        if (folder.getFileName().toString().contains(".")) {
+          delete(folder);
+        } else {
+          open(folder, _ -> {});
+        }
       }
+    } catch (IOException e) {
+      throw EngineFailures.ofReading(e, root);
     }
   }
 

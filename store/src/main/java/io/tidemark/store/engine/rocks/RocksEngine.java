@@ -61,8 +61,13 @@ public final class RocksEngine implements Engine {
         new PinnedStates(
             folder.pinned(), kept -> openState(kept, EngineOptions.LEAST_MEMORY_BYTES));
     this.state = openState();
-    if (folder.isReplaceable()) {
-      pinnedStates.resume();
+    try {
+      if (folder.isReplaceable()) {
+        pinnedStates.resume();
+      }
+    } catch (EngineException e) {
+      close();
+      throw e;
     }
   }
 

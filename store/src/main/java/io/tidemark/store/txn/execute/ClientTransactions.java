@@ -2,13 +2,17 @@ package io.tidemark.store.txn.execute;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.Retirement;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.StoredReader;
+import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.rights.Rights;
@@ -23,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs client transactions. The client's reads are repeated on a fresh snapshot and compared by
@@ -31,6 +36,27 @@ import java.util.Set;
 public final class ClientTransactions {
   /** About the time after which a client near the leader can read the write that beat it. */
   private static final Duration CONFLICT_WAIT = Duration.ofMillis(2);
+
+  /**
+   * Makes the run depend on all of each range. It does not depend on the horizon, which is the only
+   * key that is read through this: a row that retires meanwhile has not changed.
+   */
+  private record WholeRanges(Snapshot snapshot, ReadWriteSet run) implements StoredReader {
+    @Override
+    public @Nullable Versioned read(StoredKey key) {
+      return snapshot.read(key);
+    }
+
+    @Override
+    public Cursor cursor(Span span, Order order) {
+      return run.dependOnAll(span, span, order);
+    }
+
+    @Override
+    public Cursor frozenCursor(Span span, Order order) {
+      return run.dependOnAll(span, Span.of(span.space()), order);
+    }
+  }
 
   private ClientTransactions() {}
 
@@ -43,20 +69,27 @@ public final class ClientTransactions {
     Principal caller = context.caller();
     Catalog catalog = context.catalog();
     commit.mutations().forEach(mutation -> requireWritable(catalog, caller, mutation));
+    var state = new WholeRanges(snapshot, context.readWriteSet());
     Set<StoredKey> keysRead = new HashSet<>();
     for (Operation.Read read : commit.reads()) {
       requireReadable(catalog, caller, read.table(), read.key(), snapshot);
-      StoredKey key = catalog.stored(read.table()).key(read.key());
-      Versioned now = context.readWriteSet().read(key);
+      StoredTable table = catalog.stored(read.table());
+      Retirement.requireKept(state, table.table(), read.key());
+      Versioned now =
+          table.read(
+              key -> {
+                keysRead.add(key);
+                return context.readWriteSet().read(key);
+              },
+              read.key());
       if (!Objects.equals(read.version(), now == null ? null : now.version())) {
-        throw lost(context, key);
+        throw lost(context, table.key(read.key()));
       }
-      keysRead.add(key);
     }
     for (Operation.Range range : commit.ranges()) {
-      Span span = catalog.stored(range.table()).span(range.keys());
+      StoredTable table = catalog.stored(range.table());
       requireReadable(catalog, caller, range.table(), range.keys().enclosingPrefix(), snapshot);
-      try (Cursor rows = context.readWriteSet().dependOn(span)) {
+      try (Cursor rows = table.cursor(state, range.keys())) {
         while (rows.next()) {
           context.step();
           if (!keysRead.contains(new StoredKey(rows.key()))) {

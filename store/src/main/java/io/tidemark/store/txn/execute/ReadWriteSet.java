@@ -258,9 +258,9 @@ final class ReadWriteSet implements StoredReader {
   }
 
   /** Makes the run depend on the whole span, and shows its rows without counting them as read. */
-  Cursor dependOn(Span span) {
-    dependOn(span, span);
-    return rowsBefore(span, Order.FORWARD);
+  Cursor dependOnAll(Span span, Span askedFor, Order order) {
+    dependOn(span, askedFor);
+    return rowsBefore(span, order);
   }
 
   private Cursor rowsBefore(Span span, Order order) {

@@ -17,6 +17,7 @@ import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
@@ -76,7 +77,11 @@ public final class Leader implements Sequencer.Output<Leader.Reply> {
   }
 
   Leader(WindowLimits limits, Function<Store, Catalogs> catalogsOf) {
-    store = new Store(new MemoryEngine(), limits);
+    this(new MemoryEngine(), limits, catalogsOf);
+  }
+
+  Leader(Engine engine, WindowLimits limits, Function<Store, Catalogs> catalogsOf) {
+    store = new Store(engine, limits);
     catalogs = catalogsOf.apply(store);
     preparer =
         new Preparer(
@@ -229,6 +234,7 @@ public final class Leader implements Sequencer.Output<Leader.Reply> {
       throw new AssertionError("two outcomes for " + reply.request);
     }
     if (outcome instanceof Outcome.Applied applied
+        && applied.id().seqno() > store.drained().seqno()
         && applied.id().seqno() > log.getLast().lastSeqno()) {
       throw new AssertionError(applied + " came before its batch");
     }

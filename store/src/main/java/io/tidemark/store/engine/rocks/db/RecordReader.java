@@ -37,7 +37,14 @@ public final class RecordReader implements RecordSource {
     }
     var columns = Collections.nCopies(keys.size(), database.handle(column));
     List<byte[]> values = database.call(db -> db.multiGetAsList(options, columns, keys));
-    return new ArrayList<byte @Nullable []>(values);
+    var found = new ArrayList<byte @Nullable []>(values);
+    for (int i = 0; i < found.size(); i++) {
+      if (found.get(i) == null) {
+        // The binding gives null for a read that failed too. Only a get tells the two apart.
+        found.set(i, get(column, keys.get(i)));
+      }
+    }
+    return found;
   }
 
   @Override

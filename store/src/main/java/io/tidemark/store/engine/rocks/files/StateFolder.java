@@ -53,7 +53,7 @@ public final class StateFolder {
   /** Finishes any replacement, and returns the database's folder. */
   public Path prepare() {
     try {
-      if (replaceable && Files.exists(incoming)) {
+      if (replaceable && Trees.exists(incoming)) {
         Trees.delete(database);
         Files.move(incoming, database, StandardCopyOption.ATOMIC_MOVE);
       }
@@ -103,7 +103,7 @@ public final class StateFolder {
 
   /** RocksDB would take a database that has lost this one file for a new one. */
   private void requireWholeOrNew() throws IOException {
-    if (!Files.exists(database.resolve("CURRENT"))
+    if (!Trees.exists(database.resolve("CURRENT"))
         && list(database).stream().anyMatch(file -> file.toString().endsWith(".sst"))) {
       throw new EngineException(
           EngineException.Kind.DAMAGED, "the state in " + database + " has no CURRENT file", null);

@@ -14,6 +14,7 @@ import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.owner.OwnerFilters;
 import io.tidemark.store.engine.rocks.recordformat.RecordRow;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -332,7 +333,7 @@ public final class RecordWriter implements AutoCloseable {
       return;
     }
     Path path = folder.resolve(part.name());
-    if (Files.exists(path)) {
+    if (Trees.exists(path)) {
       switch (files.numbered(part.number()).orElseThrow()) {
         case GrowingFile _ -> RecordFolder.unshare(path, part.prefix());
         // What is left of it may still help to make it again.
