@@ -22,6 +22,7 @@ import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.os.StackRoom;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.OverlayCursor;
 import io.tidemark.store.window.RememberedReads;
@@ -190,6 +191,7 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
 
   @Override
   public Retired retired() {
+    StackRoom.READ.require();
     return Retirement.of(this);
   }
 
@@ -201,6 +203,7 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   public List<Revision> revisions(Table table, Bytes key, int limit) {
     requireReadable();
     StoredKey stored = stored(table).key(key);
+    Retirement.requireKept(this, table, key);
     List<Revision> all = new ArrayList<>(revisions(stored, limit));
     if (Declaration.of(table.name(), this) != null) {
       for (Table.Layout layout : Table.Layout.values()) {
@@ -403,12 +406,15 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
 
   @Override
   public void close() {
+    StackRoom.READ.require();
     if (!closed.getAndSet(true)) {
       base.close();
     }
   }
 
+  /** Every read that an application makes begins here. */
   private StoredTable stored(Table table) {
+    StackRoom.READ.require();
     Guard asked = guard;
     if (asked != null) {
       asked.requireStoredSo(table);

@@ -6,6 +6,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.os.StackRoom;
 import io.tidemark.store.window.Window;
 import io.tidemark.store.window.WindowLimits;
 import io.tidemark.store.window.WindowView;
@@ -194,6 +195,7 @@ public final class Store {
    *     UNAVAILABLE} if it is not applied here, {@code TOO_OLD} if its history is gone
    */
   public Snapshot snapshotAt(TxId version) {
+    StackRoom.READ.require(); // A read rule's first look-up opens one.
     return open(view -> requireApplied(view, version));
   }
 

@@ -23,6 +23,7 @@ import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.os.StackRoom;
 import io.tidemark.store.period.PeriodKeeper;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
@@ -77,6 +78,8 @@ public final class EmbeddedStore implements AutoCloseable {
   /** Held by whoever drains, and taken before the writer's lock. */
   private final Object drainLock = new Object();
 
+  private final Integrity integrity = new Integrity();
+
   private volatile LocalWriter writer;
   private volatile boolean closed;
 
@@ -104,7 +107,7 @@ public final class EmbeddedStore implements AutoCloseable {
     this.catalogs = new DeployedCatalogs(store, List.of(), code);
     this.preparer = new Preparer(catalogs, options);
     this.periods = new PeriodKeeper(options.requestRetention(), options.requestRetention());
-    this.writer = new LocalWriter(store, store.head().term() + 1, writerLock);
+    this.writer = new LocalWriter(store, store.head().term() + 1, writerLock, integrity);
   }
 
   /** Opens or creates a store in a folder, with these tables. */
@@ -121,6 +124,7 @@ public final class EmbeddedStore implements AutoCloseable {
   /** Likewise, with the clock that {@link Transaction#now} and the ages of request IDs go by. */
   public static EmbeddedStore open(
       Path folder, EngineOptions options, InstantSource clock, Application... applications) {
+    StackRoom.RUN.require();
     OwnCode code = OwnCode.of(List.of(applications));
     StoreFolder files = StoreFolder.open(folder);
     var ticker = new Ticker();
@@ -147,6 +151,7 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** Likewise, with the clock that {@link Transaction#now} and the ages of request IDs go by. */
   public static EmbeddedStore inMemory(InstantSource clock, Application... applications) {
+    StackRoom.RUN.require();
     // It need not be closed, so it has no thread to tell a pause by.
     var options = TransactionOptions.DEFAULT.withClocks(clock, System::nanoTime);
     return start(new MemoryEngine(), OwnCode.of(List.of(applications)), options);
@@ -239,7 +244,17 @@ public final class EmbeddedStore implements AutoCloseable {
                 throw new Decline("thrown");
               }
             });
-    Outcome.Applied applied = execute(Request.of(OWNER, operation));
+    Outcome.Applied applied;
+    try {
+      applied = execute(Request.of(OWNER, operation));
+    } catch (TidemarkException refusal) {
+      // An error that passes through an operation of the transaction fails the run.
+      if (refusal.code() == ErrorCode.PROCEDURE_FAILED
+          && thrown.get() instanceof VirtualMachineError own) {
+        throw own;
+      }
+      throw refusal;
+    }
     if (applied.result() instanceof Result.Declined(String reason, _, _)) {
       Throwable own = thrown.get();
       throw own != null ? rethrow(own) : new Decline(reason);
@@ -276,6 +291,12 @@ public final class EmbeddedStore implements AutoCloseable {
   /** Runs any request, such as one with a request ID. A refusal is thrown. */
   @CanIgnoreReturnValue
   public Outcome.Applied execute(Request request) {
+    StackRoom.RUN.require();
+    return runInTerm(request);
+  }
+
+  @CanIgnoreReturnValue
+  private Outcome.Applied runInTerm(Request request) {
     LocalWriter current = writer;
     if (durable.term() < current.term()) {
       beginTerm();
@@ -305,11 +326,13 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** The state with all that is pending. Close it. */
   public Snapshot snapshot() {
+    StackRoom.RUN.require();
     return guarded(head());
   }
 
   /** The state at the last commit. Close it. */
   public Snapshot committedSnapshot() {
+    StackRoom.RUN.require();
     requireOpen();
     return guarded(store.snapshotAt(durable));
   }
@@ -325,6 +348,7 @@ public final class EmbeddedStore implements AutoCloseable {
 
   /** Reads again if a rollback undoes the head meanwhile, since the caller did not name it. */
   private <R extends @Nullable Object> R readHead(Function<Snapshot, R> read) {
+    StackRoom.RUN.require();
     while (true) {
       try (Snapshot head = head()) {
         try {
@@ -344,14 +368,21 @@ public final class EmbeddedStore implements AutoCloseable {
    */
   @CanIgnoreReturnValue
   public TxId commit() {
+    StackRoom.RUN.require();
+    return commitPending();
+  }
+
+  @CanIgnoreReturnValue
+  private TxId commitPending() {
     synchronized (drainLock) {
       requireOpen();
       sealIfDue();
       synchronized (writerLock) {
-        store.commit(store.head());
+        integrity.change(() -> store.commit(store.head()));
       }
       isCommitInDoubt = true;
-      return makeDurable();
+      integrity.change(this::makeDurable);
+      return durable;
     }
   }
 
@@ -360,6 +391,7 @@ public final class EmbeddedStore implements AutoCloseable {
    * they are undone all the same, and new ones throw until it works again.
    */
   public void rollback() {
+    StackRoom.RUN.require();
     synchronized (drainLock) {
       requireOpen();
       if (isCommitInDoubt) {
@@ -370,8 +402,11 @@ public final class EmbeddedStore implements AutoCloseable {
       synchronized (writerLock) {
         long term = store.head().term() + 1;
         writer.close();
-        store.rollbackTo(store.committed());
-        writer = new LocalWriter(store, term, writerLock);
+        integrity.change(
+            () -> {
+              store.rollbackTo(store.committed());
+              writer = new LocalWriter(store, term, writerLock, integrity);
+            });
         beginTerm();
       }
     }
@@ -386,8 +421,8 @@ public final class EmbeddedStore implements AutoCloseable {
           run(Request.of(OWNER, Terms.beginAfter(store.head())), writer);
         }
         if (durable.term() < writer.term()) {
-          store.commit(store.head());
-          makeDurable();
+          integrity.change(() -> store.commit(store.head()));
+          integrity.change(this::makeDurable);
         }
       }
     }
@@ -396,6 +431,7 @@ public final class EmbeddedStore implements AutoCloseable {
   /** Commits, and closes the folder. */
   @Override
   public void close() {
+    StackRoom.RUN.require();
     synchronized (drainLock) {
       if (closed) {
         return;
@@ -406,7 +442,7 @@ public final class EmbeddedStore implements AutoCloseable {
         synchronized (writerLock) {
           writer.close();
         }
-        commit();
+        commitPending();
       } finally {
         closed = true;
       }
@@ -419,15 +455,14 @@ public final class EmbeddedStore implements AutoCloseable {
       var facts = new PeriodKeeper.Facts(clock.millis(), 0, false);
       Operation seal = periods.seal(committed, facts);
       if (seal != null) {
-        execute(Request.of(OWNER, seal));
+        runInTerm(Request.of(OWNER, seal));
       }
     } catch (TidemarkException fullOrClosing) {
       // A later commit seals it.
     }
   }
 
-  @CanIgnoreReturnValue
-  private TxId makeDurable() {
+  private void makeDurable() {
     boolean more = true;
     while (more) {
       more = store.drain();
@@ -438,7 +473,6 @@ public final class EmbeddedStore implements AutoCloseable {
       folder.recordCommit(durable);
     }
     isCommitInDoubt = false;
-    return durable;
   }
 
   private Snapshot head() {
@@ -460,5 +494,6 @@ public final class EmbeddedStore implements AutoCloseable {
     if (closed) {
       throw TidemarkException.unavailable("the store is closed");
     }
+    integrity.require();
   }
 }

@@ -54,6 +54,7 @@ final class LocalWriter {
 
   private final long term;
   private final Object lock;
+  private final Integrity integrity;
   private final Sequencer<Reply> sequencer;
 
   // These are guarded by the lock.
@@ -61,7 +62,8 @@ final class LocalWriter {
   private final Lookout<Reply> platformLookout = new Lookout<>(Reply::wake);
   private final Lookout<Reply> virtualLookout = new Lookout<>(Reply::wake);
 
-  LocalWriter(Store store, long term, Object lock) {
+  LocalWriter(Store store, long term, Object lock, Integrity integrity) {
+    this.integrity = integrity;
     this.term = term;
     this.lock = lock;
     this.sequencer = new Sequencer<>(store, term, new Delivery());
@@ -74,8 +76,7 @@ final class LocalWriter {
   Outcome sequence(Prepared<Reply> prepared) {
     Reply reply = prepared.token();
     synchronized (lock) {
-      sequencer.submit(prepared);
-      flush();
+      step(sequencer -> sequencer.submit(prepared));
       reply.arrived = reply.outcome == null ? new Semaphore(0) : null;
     }
     while (reply.outcome == null) {
@@ -93,7 +94,7 @@ final class LocalWriter {
 
   /** Refuses what is in flight. The caller holds the lock. */
   void close() {
-    sequencer.close();
+    integrity.change(sequencer::close);
   }
 
   private void sleepIfWatched(Reply reply) {
@@ -113,8 +114,11 @@ final class LocalWriter {
 
   private void step(Consumer<Sequencer<Reply>> action) {
     synchronized (lock) {
-      action.accept(sequencer);
-      flush();
+      integrity.change(
+          () -> {
+            action.accept(sequencer);
+            flush();
+          });
     }
   }
 

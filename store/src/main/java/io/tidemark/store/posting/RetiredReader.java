@@ -17,6 +17,7 @@ import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.os.StackRoom;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,6 +86,7 @@ public final class RetiredReader implements RetiredRecord, AutoCloseable {
 
   @Override
   public Part read(long after, long through) {
+    StackRoom.READ.require();
     if (after < 0 || after >= through || through > retiredSeqno) {
       throw new IllegalArgumentException(
           "%d to %d is no span of retired transactions".formatted(after, through));
@@ -122,6 +124,7 @@ public final class RetiredReader implements RetiredRecord, AutoCloseable {
 
   @Override
   public @Nullable RecordIndex indexAfter(long seqno) {
+    StackRoom.READ.require();
     if (open == null || seqno < open.file.after() || seqno >= open.view.through()) {
       close();
       RecordIndexer indexer = application.recordIndexer();
@@ -132,11 +135,13 @@ public final class RetiredReader implements RetiredRecord, AutoCloseable {
 
   @Override
   public long givenUpBefore(long millis) {
+    StackRoom.READ.require();
     return Math.min(retiredSeqno, origin.givenUpBefore(millis));
   }
 
   @Override
   public List<Row> scanKept(Table table, KeyRange range, int limit) {
+    StackRoom.READ.require();
     List<Row> rows = new ArrayList<>();
     new StoredTable(table).scanKept(snapshot, range, limit, Long.MAX_VALUE, rows::add);
     return rows;

@@ -2,6 +2,7 @@ package io.tidemark.store.posting;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.RecordIndex;
+import io.tidemark.store.os.StackRoom;
 import io.tidemark.store.posting.PostingRun.Posting;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,7 @@ record RunsView(List<PostingRun> runs, long through) implements RecordIndex {
 
   @Override
   public @Nullable Place lastRow(Bytes key, long mark) {
+    StackRoom.READ.require();
     long end = Math.min(mark, through);
     for (PostingRun run : runs.reversed()) {
       Posting last = run.after() < end ? run.last(key.array(), end) : null;
@@ -34,6 +36,7 @@ record RunsView(List<PostingRun> runs, long through) implements RecordIndex {
 
   @Override
   public long sumAfter(Bytes key, long mark) {
+    StackRoom.READ.require();
     long sum = 0;
     for (PostingRun run : runs) {
       if (mark < through && run.through() > mark && run.after() < through) {
@@ -65,6 +68,7 @@ record RunsView(List<PostingRun> runs, long through) implements RecordIndex {
   }
 
   private List<Posting> postingsAfter(byte[] key, long seqno, int limit) {
+    StackRoom.READ.require();
     List<Posting> found = new ArrayList<>();
     for (PostingRun run : runs) {
       if (run.after() >= through || found.size() >= limit) {

@@ -11,6 +11,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
+import io.tidemark.store.os.StackRoom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public record RuleReader(Catalogs catalogs, Snapshot snapshot) implements Reader
   }
 
   private Table usable(Table table) {
+    StackRoom.READ.require();
     if (catalogs.at(snapshot).table(table.name()).layout() != table.layout()) {
       throw TidemarkException.unavailable(
           "a read rule needs table %s with the layout %s, which it does not have"

@@ -33,6 +33,7 @@ import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.os.ProcessorWait;
+import io.tidemark.store.os.StackRoom;
 import io.tidemark.store.rights.Rights;
 import io.tidemark.store.rights.RuleReader;
 import io.tidemark.store.txn.Operation;
@@ -223,6 +224,7 @@ final class TransactionContext implements StoredTransaction {
   @Override
   public Bytes requestId() {
     if (requestId == null) {
+      StackRoom.READ.require();
       requestId = Bytes.utf8(UUID.randomUUID().toString());
     }
     return requestId;
@@ -256,6 +258,7 @@ final class TransactionContext implements StoredTransaction {
 
   @Override
   public boolean reaches(Instant time) {
+    StackRoom.READ.require();
     long latestMillis;
     try {
       latestMillis = reads.time(() -> LedgerTime.latestMillis(snapshot));
@@ -440,6 +443,7 @@ final class TransactionContext implements StoredTransaction {
 
   @Override
   public boolean mayLackRememberedKeys() {
+    StackRoom.READ.require();
     try {
       // Once the first generation has ended, all that 0.1.0 did is older than the retention.
       return attempt.preparer.upgrade().holdsAt(snapshot) && generation() == 0;
@@ -528,6 +532,9 @@ final class TransactionContext implements StoredTransaction {
       insideOperation = false;
       undo.run();
       return new Attempted(null, decline.reason());
+    } catch (Error e) {
+      insideOperation = true; // The call is neither kept nor undone.
+      throw e;
     } finally {
       onlyReads = isDryRun;
     }
@@ -681,6 +688,7 @@ final class TransactionContext implements StoredTransaction {
 
   @Override
   public void log(Supplier<String> message) {
+    StackRoom.READ.require();
     if (APPLICATION_LOG.isInfoEnabled() && LOG_RATE.tryAcquire()) {
       APPLICATION_LOG.info(
           "{} for {}: {}", RunFailures.nameOf(request), caller().name(), message.get());
@@ -796,6 +804,7 @@ final class TransactionContext implements StoredTransaction {
   }
 
   private void requireUsable() {
+    StackRoom.READ.require();
     if (!Thread.currentThread().equals(thread)) {
       throw new IllegalStateException("the transaction was used by another thread than its own");
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
@@ -17,16 +18,19 @@ import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.AppendedSpan;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.sequence.Leader.Reply;
 import io.tidemark.store.window.WindowLimits;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -150,6 +154,55 @@ class RecordTablesTest {
           .scan(head, KeyRange.ALL, Order.FORWARD, kept::add);
       assertThat(kept).map(row -> row.value().asUtf8()).containsExactly("new");
     }
+  }
+
+  @Test
+  void aClientTransactionAndAKeysHistoryNeverFindRetiredRowsAbsent() {
+    TxId old = leader.execute(appending("old")).applied().id();
+    TxId kept = leader.execute(appending("new")).applied().id();
+    Bytes horizon = Json.write(new Horizon(1, 0, 0, 1, old, 5, 0, 0, List.of()));
+    var later =
+        leader.prepare(
+            new Operation.Commit(
+                List.of(new Operation.Read("events", RecordKey.of(ANN, kept.seqno(), 0), kept)),
+                List.of(new Operation.Range("events", RecordKey.after(ANN, old.seqno()))),
+                List.of()));
+    leader.execute(new Operation.Inline(tx -> tx.put(Horizon.TABLE, Horizon.KEY, horizon)));
+    Bytes key = RecordKey.of(ANN, old.seqno(), 0);
+
+    assertThat(leader.submit(later).outcome).isInstanceOf(Outcome.Applied.class);
+    for (TxId claimed : Arrays.asList(null, old)) {
+      var read = new Operation.Read("events", key, claimed);
+      assertRefused(new Operation.Commit(List.of(read), List.of(), List.of()), ErrorCode.TOO_OLD);
+    }
+    assertRefused(ifEmpty(RecordKey.between(ANN, 0, old.seqno())), ErrorCode.TOO_OLD);
+    try (Snapshot head = leader.store.snapshot()) {
+      assertThatThrownBy(() -> head.revisions(EVENTS, key, 9))
+          .hasMessageContaining("only in the archive");
+    }
+  }
+
+  @Test
+  void aClientTransactionSeesTheRowsThatWerePutUnderTheFormerLayout() {
+    Bytes looksStamped = RecordKey.of(BOB, 0, 0);
+    var former = new StoredTable(Table.of("events", Table.Layout.APPEND));
+    leader.execute(
+        new Operation.Inline(
+            tx -> ((StoredTransaction) tx).set(former.key(looksStamped), new byte[1])));
+
+    assertRefused(ifEmpty(KeyRange.prefix(BOB)), ErrorCode.CONFLICT);
+    var absent = new Operation.Read("events", looksStamped, null);
+    assertRefused(new Operation.Commit(List.of(absent), List.of(), List.of()), ErrorCode.CONFLICT);
+  }
+
+  private static Operation ifEmpty(KeyRange keys) {
+    return new Operation.Commit(List.of(), List.of(new Operation.Range("events", keys)), List.of());
+  }
+
+  private void assertRefused(Operation operation, ErrorCode code) {
+    assertThat(leader.execute(operation).outcome)
+        .isInstanceOfSatisfying(
+            Outcome.Refused.class, no -> assertThat(no.error().code()).isEqualTo(code));
   }
 
   @Test

@@ -49,6 +49,10 @@ public final class HotCache implements AutoCloseable {
   private final Arena arena = Arena.ofShared();
   private final ExecutorService grower = EngineThreads.named("cache-grow-", 1);
   private final StampedLock[] locks = new StampedLock[STRIPES];
+
+  /** The stripes in which an error has broken off a change. They are not used any more. */
+  private final boolean[] torn = new boolean[STRIPES];
+
   private final MemorySegment memory;
   private final Buckets buckets;
   private final long firstBuckets;
@@ -149,14 +153,19 @@ public final class HotCache implements AutoCloseable {
       grow();
     }
     long hash = KeyHash.of(key);
-    StampedLock lock = lockOf(hash);
+    int stripe = stripeOf(hash);
+    StampedLock lock = locks[stripe];
     long stamp = lock.writeLock();
     try {
       long bucket = bucketOf(hash);
-      if (buckets.find(bucket, key, hash) == Buckets.NOWHERE
+      if (!torn[stripe]
+          && buckets.find(bucket, key, hash) == Buckets.NOWHERE
           && !buckets.mayBeInFilter(bucket, hash)) {
         buckets.add(bucket, key, hash, stored, stored.length, false);
       }
+    } catch (Error e) {
+      torn[stripe] = true;
+      throw e;
     } finally {
       lock.unlockWrite(stamp);
     }
@@ -219,11 +228,14 @@ public final class HotCache implements AutoCloseable {
       long multiple = Long.highestOneBit(sibling / firstBuckets);
       long bucket = sibling - multiple * firstBuckets;
       touch(sibling * Buckets.BYTES);
-      StampedLock lock = locks[(int) (bucket % firstBuckets) % STRIPES];
+      int stripe = (int) (bucket % firstBuckets) % STRIPES;
+      StampedLock lock = locks[stripe];
       long stamp = lock.writeLock();
       try {
-        buckets.split(
-            bucket * Buckets.BYTES, sibling * Buckets.BYTES, multiple << Buckets.HASH_BITS);
+        if (!torn[stripe]) {
+          buckets.split(
+              bucket * Buckets.BYTES, sibling * Buckets.BYTES, multiple << Buckets.HASH_BITS);
+        }
         bucketsInUse = sibling + 1;
       } finally {
         lock.unlockWrite(stamp);
@@ -254,6 +266,9 @@ public final class HotCache implements AutoCloseable {
   }
 
   private @Nullable Versioned lookUp(byte[] key, long hash, long viewSeqno) {
+    if (torn[stripeOf(hash)]) {
+      return null;
+    }
     long bucket = bucketOf(hash);
     int place = buckets.find(bucket, key, hash);
     if (place == Buckets.NOWHERE) {
@@ -267,7 +282,20 @@ public final class HotCache implements AutoCloseable {
     return found.seqno() <= viewSeqno ? found : null;
   }
 
-  private void replace(byte[] key, long hash, byte[] stored, int length) {
+  /** Call it under the key's lock. A reader's thread outlives an error, such as a full heap. */
+  void replace(byte[] key, long hash, byte[] stored, int length) {
+    int stripe = stripeOf(hash);
+    try {
+      if (!torn[stripe]) {
+        replaceInBucket(key, hash, stored, length);
+      }
+    } catch (Error e) {
+      torn[stripe] = true;
+      throw e;
+    }
+  }
+
+  private void replaceInBucket(byte[] key, long hash, byte[] stored, int length) {
     long bucket = bucketOf(hash);
     int place = buckets.find(bucket, key, hash);
     if (place != Buckets.NOWHERE) {
@@ -319,6 +347,10 @@ public final class HotCache implements AutoCloseable {
 
   /** A bucket shares its lock with all that are split from it. */
   private StampedLock lockOf(long hash) {
-    return locks[(int) Math.unsignedMultiplyHigh(hash, firstBuckets) % STRIPES];
+    return locks[stripeOf(hash)];
+  }
+
+  private int stripeOf(long hash) {
+    return (int) Math.unsignedMultiplyHigh(hash, firstBuckets) % STRIPES;
   }
 }

@@ -81,15 +81,17 @@ final class ValueRing {
     }
     long slot = slotFor(hash);
     long position = positionFor(slot, hash);
+    // The slot names the entry only while that is whole, since an error may end this at any call.
+    index.set(JAVA_LONG, slot, 0);
     if (isOld(position) || sizeOf(contentBytes(position)) != size) {
       position = allocate(size);
-      index.set(JAVA_LONG, slot, (position / Long.BYTES) << TAG_BITS | (hash & TAG_MASK));
     }
     long at = position % capacity;
     ring.set(JAVA_INT, at, key.length);
     ring.set(JAVA_INT, at + Integer.BYTES, length);
     MemorySegment.copy(key, 0, ring, JAVA_BYTE, at + HEADER_BYTES, key.length);
     MemorySegment.copy(value, offset, ring, JAVA_BYTE, at + HEADER_BYTES + key.length, length);
+    index.set(JAVA_LONG, slot, (position / Long.BYTES) << TAG_BITS | (hash & TAG_MASK));
   }
 
   synchronized void remove(long hash) {

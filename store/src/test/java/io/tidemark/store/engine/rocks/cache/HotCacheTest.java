@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.store.EveryDepth;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
@@ -217,6 +218,37 @@ class HotCacheTest {
       cache.advance(6);
       cache.fill(key, 0, new byte[] {1, 5, 'x'}, 5);
       assertThat(cache.get(key, 0, 6)).isNull();
+    }
+  }
+
+  @Test
+  void aChangeThatAnErrorBreaksOffHidesNoKey() throws Exception {
+    List<HotCache> caches = new ArrayList<>();
+    byte[] stored = stored(1, new byte[40]);
+    byte[] longer = stored(1, new byte[90]);
+    byte[] key = keyOf(3);
+    try {
+      for (int i = 0; i < 400; i++) {
+        HotCache cache = new HotCache(2048, 0);
+        caches.add(cache);
+        IntStream.range(0, 30).forEach(number -> put(cache, number, stored));
+        put(cache, 3, stored(1, new byte[300]));
+        put(cache, 3, stored);
+        cache.endSurvey();
+      }
+      long hash = KeyHash.of(key);
+
+      EveryDepth.run(
+          run -> caches.get(run % caches.size()).replace(key, hash, longer, longer.length));
+
+      for (HotCache cache : caches) {
+        for (int number = 0; number < 30; number++) {
+          assertThat(get(cache, number, 1))
+              .isIn(null, StoredValue.decode(stored), StoredValue.decode(longer));
+        }
+      }
+    } finally {
+      caches.forEach(HotCache::close);
     }
   }
 }

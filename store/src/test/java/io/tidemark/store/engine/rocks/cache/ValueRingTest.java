@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
@@ -66,5 +67,14 @@ class ValueRingTest {
       assertThat(cache.get(key, 7, 6)).isNotNull();
       assertThat(cache.get(key, 7, 5)).isNull();
     }
+  }
+
+  @Test
+  void aPutThatIsBrokenOffLeavesNoEntry() {
+    byte[] key = {1};
+    assertThatThrownBy(() -> ring.put(key, 7, new byte[10], 5, 10))
+        .isInstanceOf(IndexOutOfBoundsException.class);
+
+    assertThat(ring.get(key, 7)).isNull();
   }
 }
