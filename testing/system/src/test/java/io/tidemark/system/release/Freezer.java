@@ -28,7 +28,7 @@ import java.util.List;
 /**
  * Writes a data folder, a backup and an archive with this version, for {@link FrozenFormatsIT} to
  * open with every later one. {@code bin/freeze} runs it. No certificate is kept, and no key but the
- * archive's.
+ * archive's and the node's key for heads.
  */
 final class Freezer {
   static final String NODE = "east-1";

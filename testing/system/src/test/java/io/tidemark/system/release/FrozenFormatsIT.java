@@ -78,7 +78,11 @@ class FrozenFormatsIT {
     TxId last = TxId.parse(facts.last());
     certifyAfresh(facts.cluster());
     Path data = Files.createDirectories(folder.resolve(NODE + "/data"));
-    new Shell(folder).ok("tar xzf '%s' -C '%s'".formatted(frozen.resolve(Freezer.DATA), data));
+    // An upgrade opens the folder in place. With its marks, this one would wait as the copy it is.
+    new Shell(folder)
+        .ok(
+            "tar xzf '%s' -C '%s' --exclude 'born-*'"
+                .formatted(frozen.resolve(Freezer.DATA), data));
 
     try (var _ = claimWitness(facts.cluster());
         LocalCluster cluster = withAnyFrozenArchive(Freezer.options(folder)).start();
@@ -108,7 +112,7 @@ class FrozenFormatsIT {
       assertThat(again.id()).hasToString(facts.payment());
       assertThat(north.receipts().get(again.id()).verify(north.receipts().policy()).rows())
           .singleElement()
-          .matches(row -> row.restatedAt() != null, "is older than the tree")
+          .returns(isOlderThanReceipts(), row -> row.restatedAt() != null)
           .returns(2500L, row -> Payment.decode(row.key(), row.value()).amount());
       assertThat(north.write(Freezer.overdraft()))
           .returns(true, Outcome::duplicate)
@@ -173,6 +177,10 @@ class FrozenFormatsIT {
     return new Restore(new ByteArrayInputStream(backup.toByteArray())).verify().hash();
   }
 
+  private boolean isOlderThanReceipts() {
+    return frozen.endsWith("0.1.0") || frozen.endsWith("0.2.0");
+  }
+
   private Facts facts() throws IOException {
     return Json.read(Bytes.wrap(Files.readAllBytes(frozen.resolve(Freezer.FACTS))), Facts.class);
   }
@@ -192,9 +200,14 @@ class FrozenFormatsIT {
     var shell = new Shell(folder);
     shell.ok("tidemark ledger audit --dir . --full");
     assertThat(shell.ok("tidemark scan --dir . --json l.pa")).contains("Miete f");
-    assertThat(
-            shell.ok(
-                "tidemark ledger statement --dir . --json north/ops --since 2020-01-01T00:00:00Z"))
+    String entries =
+        shell.ok("tidemark ledger statement --dir . --json north/ops --since 2020-01-01T00:00:00Z");
+    if (!isOlderThanReceipts()) { // The same release made an entry of each opening balance.
+      String opening = entries.lines().findFirst().orElseThrow();
+      assertThat(opening).contains("\"opening\"", "\"amount\":100000");
+      entries = entries.substring(opening.length() + 1);
+    }
+    assertThat(entries)
         .contains("Miete f", "netting")
         .isEqualTo(shell.ok("tidemark ledger statement --dir . --json north/ops"));
     assertThat(shell.ok("tidemark scan --dir . l.acc")).contains("Operations");
