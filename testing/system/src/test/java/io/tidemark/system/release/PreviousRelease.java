@@ -5,21 +5,21 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The last release, built from this repository's history and kept until {@code mvn clean}. */
-final class PreviousRelease {
-  static final String VERSION = "0.2.0";
+/** A release, built from this repository's history and kept until {@code mvn clean}. */
+record PreviousRelease(String version, String commit) {
+  static final PreviousRelease SECOND =
+      new PreviousRelease("0.2.0", "9b9e48e988c60ff21bdfe42fe724f857c3155a01");
+  static final PreviousRelease LAST =
+      new PreviousRelease("0.3.0", "7e9014ae6148ed72de70c9991e9c8c9ee15e4e75");
 
-  private static final String COMMIT = "9b9e48e988c60ff21bdfe42fe724f857c3155a01";
   private static final Path CHECKOUT = Path.of("../..").toAbsolutePath();
-
-  private PreviousRelease() {}
 
   /**
    * The folder of its install. A shallow clone, or a copy without {@code .git}, lacks that commit.
    * The calling test is then skipped, in CI too, since no package can supply it.
    */
-  static Path install(Path scratch) throws IOException {
-    Path home = Path.of("target", "releases", COMMIT).toAbsolutePath();
+  Path install(Path scratch) throws IOException {
+    Path home = Path.of("target", "releases", commit).toAbsolutePath();
     if (Files.exists(home)) {
       return home;
     }
@@ -27,10 +27,10 @@ final class PreviousRelease {
     var shell = new Shell(Files.createDirectories(scratch));
     Path sources = scratch.resolve("sources.tar");
     Shell.Result archived =
-        shell.run("git -C '%s' archive -o '%s' %s".formatted(CHECKOUT, sources, COMMIT));
+        shell.run("git -C '%s' archive -o '%s' %s".formatted(CHECKOUT, sources, commit));
     if (archived.exitCode() != 0) {
       Programs.skip(
-          "this checkout lacks the history of " + VERSION + ": " + archived.output().strip());
+          "this checkout lacks the history of " + version + ": " + archived.output().strip());
     }
     shell.ok("tar xf sources.tar");
     shell.ok("mvn --batch-mode --quiet -Dquick --projects cli --also-make package");

@@ -129,7 +129,7 @@ final class RecordedTraffic implements AutoCloseable {
   }
 
   /** The first payment is the previous release's, and the last is this one's. */
-  void assertOldAndNewPaymentsHaveReceipts(TidemarkClient node) {
+  void assertOldAndNewPaymentsHaveReceipts(TidemarkClient node, boolean oldOnesAreRestated) {
     var payments =
         Maps.filterValues(
             committed, each -> each.request().transfer() != null && !each.outcome().declined());
@@ -137,7 +137,8 @@ final class RecordedTraffic implements AutoCloseable {
     for (TxId id : List.of(payments.firstKey(), payments.lastKey())) {
       assertThat(node.receipts().get(id).verify(policy).rows())
           .singleElement()
-          .returns(id.equals(payments.firstKey()), row -> row.restatedAt() != null)
+          .returns(
+              oldOnesAreRestated && id.equals(payments.firstKey()), row -> row.restatedAt() != null)
           .returns(
               payments.get(id).request().transfer().amount(),
               row -> Payment.decode(row.key(), row.value()).amount());

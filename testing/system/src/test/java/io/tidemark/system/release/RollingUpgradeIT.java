@@ -1,7 +1,6 @@
 package io.tidemark.system.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
@@ -12,12 +11,7 @@ import io.tidemark.client.Snapshot;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
-import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.Ports;
-import io.tidemark.ledger.Batch;
-import io.tidemark.ledger.Cutoff;
-import io.tidemark.ledger.Freeze;
-import io.tidemark.ledger.Ledger;
 import io.tidemark.log.Membership;
 import io.tidemark.system.operate.Shell;
 import io.tidemark.wire.v1.NodeStatus;
@@ -28,7 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -45,16 +39,11 @@ class RollingUpgradeIT {
   private static final String LAST = "east-3";
   private static final List<String> ALL = List.of(FIRST, SECOND, LAST);
 
-  // The previous release would ignore a cut-off, and misread the number of a declined call.
-  private static final Cutoff FAR_CUTOFF = new Cutoff(Long.MAX_VALUE, null);
-  private static final Batch DECLINED_BATCH =
-      new Batch(List.of(new Batch.Call(Ledger.FREEZE, new Freeze("nobody", true))));
-
   /** The command of this build. */
   private static final String CURRENT = "tidemark";
 
   /** The command of the previous release. */
-  private static String previous;
+  private String previous;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path folder;
@@ -64,10 +53,23 @@ class RollingUpgradeIT {
   private Inventory.KeyFiles adminKeys;
   private Inventory.KeyFiles bankKeys;
 
-  @BeforeAll
-  static void buildThePreviousRelease(@TempDir Path scratch) throws IOException {
-    previous = "'" + PreviousRelease.install(scratch).resolve("bin/tidemark") + "'";
-    assertThat(new Shell(scratch).ok(previous + " version")).contains(PreviousRelease.VERSION);
+  PreviousRelease release() {
+    return PreviousRelease.LAST;
+  }
+
+  /** Asked of an upgraded leader, while a member still has the previous release. */
+  void assertWhatWaitsForTheMark(TidemarkClient admin) {}
+
+  void assertWhatTheMarkAllows(TidemarkClient admin) {}
+
+  void handOver(String node, MixedCluster cluster) throws IOException {
+    cluster.run(previous, "transfer-leader --timeout 120 " + node);
+  }
+
+  @BeforeEach
+  void buildThePreviousRelease(@TempDir Path scratch) throws IOException {
+    previous = "'" + release().install(scratch).resolve("bin/tidemark") + "'";
+    assertThat(new Shell(scratch).ok(previous + " version")).contains(release().version());
   }
 
   @Test
@@ -133,9 +135,7 @@ class RollingUpgradeIT {
     leadBy(FIRST, cluster, traffic);
     cluster.run(CURRENT, "archive sync");
     try (var admin = cluster.connect(adminKeys, List.of(FIRST))) {
-      assertThatThrownBy(() -> admin.write(Write.call(Ledger.CUTOFF, FAR_CUTOFF)))
-          .hasMessageContaining("finish the cluster's upgrade");
-      assertThat(admin.write(Write.call(Ledger.BATCH, DECLINED_BATCH)).declinedCall()).isEmpty();
+      assertWhatWaitsForTheMark(admin);
     }
     cluster.start(previous, LAST);
   }
@@ -169,14 +169,13 @@ class RollingUpgradeIT {
         ALL.stream().map(cluster.nodes()::awaitStatus).map(NodeStatus::getHistory).toList();
     assertThat(histories).doesNotContain("").containsOnly(histories.getFirst());
     try (var admin = cluster.connect(adminKeys, ALL)) {
-      assertThat(admin.write(Write.call(Ledger.CUTOFF, FAR_CUTOFF)).declined()).isFalse();
-      assertThat(admin.write(Write.call(Ledger.BATCH, DECLINED_BATCH)).declinedCall()).hasValue(0);
+      assertWhatTheMarkAllows(admin);
     }
   }
 
-  private static void leadBy(String node, MixedCluster cluster, RecordedTraffic traffic)
+  private void leadBy(String node, MixedCluster cluster, RecordedTraffic traffic)
       throws IOException {
-    cluster.run(previous, "transfer-leader --timeout 120 " + node);
+    handOver(node, cluster);
     traffic.awaitProgress();
   }
 
@@ -193,7 +192,7 @@ class RollingUpgradeIT {
       try (var admin = cluster.connect(adminKeys, List.of(node));
           var bank = cluster.connect(bankKeys, List.of(node))) {
         traffic.assertEveryAnswerIsRepeated(bank);
-        traffic.assertOldAndNewPaymentsHaveReceipts(bank);
+        traffic.assertOldAndNewPaymentsHaveReceipts(bank, release().equals(PreviousRelease.SECOND));
         traffic.assertRowsFollowFromTheAnswers(admin);
         assertThat(everyRow(admin, version)).as(node).isEqualTo(rows);
       }
