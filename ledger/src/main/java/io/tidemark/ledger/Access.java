@@ -68,13 +68,26 @@ final class Access {
     return caller.role() == Role.MEMBER && caller.name().equals(bank);
   }
 
-  /** Whether the caller acts for the network rather than for a bank. */
+  /**
+   * Whether the call may do what only the network may. A sweep has an operator's role, but no
+   * operator has asked for it, so it has only the rights of its application.
+   */
+  static boolean actsForNetwork(Transaction tx) {
+    return runsNetwork(tx.caller()) && !tx.isSweep();
+  }
+
+  /** An operator's netting may debit any account, and is not under the members' {@link Rules}. */
+  static boolean netsAsOperator(Transaction tx) {
+    return tx.caller().role() == Role.OPERATOR && actsForNetwork(tx);
+  }
+
+  /** Whether the caller may read what concerns the network rather than one bank. */
   static boolean runsNetwork(Principal caller) {
     return caller.role() == Role.ADMIN || caller.role() == Role.OPERATOR;
   }
 
   static void requireRunsNetwork(Transaction tx, String what) {
-    if (!runsNetwork(tx.caller())) {
+    if (!actsForNetwork(tx)) {
       throw forbidden(tx, what + ": only an operator or an admin may");
     }
   }
@@ -137,7 +150,8 @@ final class Access {
   }
 
   static TidemarkException forbidden(Transaction tx, String what) {
-    return TidemarkException.forbidden(tx.caller().name() + " may not " + what);
+    return TidemarkException.forbidden(
+        (tx.isSweep() ? "a sweep" : tx.caller().name()) + " may not " + what);
   }
 
   private static boolean has(Level needed, Transaction tx, String account) {

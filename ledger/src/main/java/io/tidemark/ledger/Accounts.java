@@ -18,7 +18,7 @@ final class Accounts {
 
   static Open.Result open(Transaction tx, Open open) {
     open.accounts().forEach(wanted -> requireMayOpen(tx, wanted));
-    if (!Access.runsNetwork(tx.caller())) {
+    if (!Access.actsForNetwork(tx)) {
       requireFewCurrencies(tx, open);
     }
     int opened = 0;
@@ -93,7 +93,7 @@ final class Accounts {
   }
 
   private static void requireMayOpen(Transaction tx, Open.NewAccount wanted) {
-    if (Access.runsNetwork(tx.caller())) {
+    if (Access.actsForNetwork(tx)) {
       return;
     }
     if (!Access.is(tx.caller(), Keys.bankOf(wanted.account()))) {

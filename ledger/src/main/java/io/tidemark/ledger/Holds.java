@@ -88,11 +88,12 @@ final class Holds {
   }
 
   static void release(Transaction tx, Release release) {
-    giveBack(tx, release.hold(), How.RELEASED);
+    giveBack(tx, release.hold(), How.RELEASED, Access.actsForNetwork(tx));
   }
 
+  /** Any sweep may do this too, since the hold is about to lapse anyway. */
   static void expire(Transaction tx, Release release) {
-    giveBack(tx, release.hold(), How.EXPIRED);
+    giveBack(tx, release.hold(), How.EXPIRED, tx.isSweep() || Access.actsForNetwork(tx));
   }
 
   /** The leader's two sweeps, which call {@link #lapse}. */
@@ -102,11 +103,13 @@ final class Holds {
 
   /** Ends an open hold whose time has passed, or forgets one that lapsed long enough ago. */
   static void lapse(Transaction tx, Release release) {
-    Access.requireRunsNetwork(tx, "make a hold lapse");
+    if (!tx.isSweep()) {
+      Access.requireRunsNetwork(tx, "make a hold lapse");
+    }
     Bytes key = Bytes.utf8(release.hold());
     Hold open = find(tx, Tables.HOLDS, release.hold(), true);
     if (open != null) {
-      giveBack(tx, open.hold(), How.EXPIRED);
+      giveBack(tx, open.hold(), How.EXPIRED, true);
       tx.put(Tables.LAPSED_HOLDS, key, open.withoutMessage().encode());
       return;
     }
@@ -128,8 +131,7 @@ final class Holds {
         row -> new Release(row.key().asUtf8()));
   }
 
-  private static void giveBack(Transaction tx, String name, How how) {
-    boolean anyHold = Access.runsNetwork(tx.caller());
+  private static void giveBack(Transaction tx, String name, How how, boolean anyHold) {
     Hold hold = find(tx, Tables.HOLDS, name, anyHold);
     if (hold == null) {
       if (find(tx, Tables.LAPSED_HOLDS, name, anyHold) == null) {

@@ -195,7 +195,7 @@ public final class Ledger implements Application {
             Procedure.query(NETTINGS, Queries.OfParty.class, Queries::nettings),
             Procedure.query(BANKS, Queries.All.class, (tx, all) -> Queries.banks(tx)),
             write(LAPSE, Release.class, Holds::lapse),
-            Procedure.query(CHECK_NET, Netting.class, Settlement::check),
+            Procedure.query(CHECK_NET, Netting.class, NettingTrial::check),
             Procedure.query(STATEMENT, Statements.Query.class, Statements::page),
             Procedure.query(ENDED_HOLDS, Queries.OfPair.class, Queries::endedHolds),
             Procedure.query(PLACED_HOLDS, Holdings.Query.class, Holdings::placedHolds),

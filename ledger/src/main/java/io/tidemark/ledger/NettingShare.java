@@ -45,7 +45,10 @@ public record NettingShare(
     return new NettingShare(origin, party, currency, List.copyOf(legs), in.rest(), txid);
   }
 
-  /** Records a party's legs, in several rows if they are many. The first has the message. */
+  /**
+   * Records a party's legs, in several rows if they are many. Each has the message, since a
+   * statement may read one alone.
+   */
   static void append(
       Transaction tx,
       String party,
@@ -53,13 +56,14 @@ public record NettingShare(
       List<Netting.Leg> legs,
       @Nullable String message) {
     for (int from = 0; from == 0 || from < legs.size(); from += ROW_LEGS) {
-      Bytes value = encode(tx, party, currency, rowOf(legs, from), from == 0 ? message : null);
+      Bytes value = encode(tx, party, currency, rowOf(legs, from), message);
       Origin.append(tx, Tables.NETTINGS, Keys.bank(party), value);
     }
   }
 
   /**
-   * Release 0.1.0 kept all of a party's legs in one row. This splits it as {@link #append} does.
+   * Release 0.1.0 kept all of a party's legs in one row. This splits it for a listing, and gives
+   * the first part the message.
    */
   List<NettingShare> parts() {
     List<NettingShare> parts = new ArrayList<>();

@@ -2,12 +2,10 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
-import io.tidemark.api.Shortfall;
-import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
-import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,15 +21,6 @@ final class Settlement {
 
   /** An account whose credit was cut may be below zero, and can be paid all the same. */
   static final Bound EXISTS = Bound.NONE.mustExist(Declines.NO_SUCH_ACCOUNT);
-
-  /** The declines for which {@link #check} finds the account itself. */
-  private static final List<Decline> ACCOUNT_FAULTS =
-      List.of(
-          Declines.BANK_FROZEN,
-          Declines.BANK_REVOKED,
-          Declines.NO_SUCH_ACCOUNT,
-          Declines.INSUFFICIENT_FUNDS,
-          Bound.OVERFLOW);
 
   /** How a payment changes an account's available funds. */
   interface Funds {
@@ -78,77 +67,11 @@ final class Settlement {
     Origin.append(tx, Tables.PAYMENTS, Keys.payments(payer, payee), Payment.encode(tx, paid, hold));
   }
 
-  /**
-   * Tries a netting, with the rights that it would need. It goes on past a fault to see who is
-   * short.
-   */
-  static Netting.Check check(Transaction tx, Netting netting) {
-    List<Shortfall> shortfalls = new ArrayList<>();
-    Map<String, Decline> faults = new LinkedHashMap<>();
-    List<String> overflowing = new ArrayList<>();
-    Map<String, Long> sums = sums(tx, netting);
-    String ruledOut = reasonOfRules(tx, netting);
-    // As in the netting itself, every bank is looked at before any account.
-    sums.forEach(
-        (account, sum) -> {
-          try {
-            requireMayTakePart(tx, account, sum);
-          } catch (Decline decline) {
-            faults.put(account, decline);
-          }
-        });
-    sums.forEach(
-        (account, sum) -> {
-          Bytes key = Keys.balance(account, netting.currency());
-          Bytes available = tx.get(Tables.AVAILABLE, key);
-          if (available == null) {
-            faults.putIfAbsent(account, Declines.NO_SUCH_ACCOUNT);
-            return;
-          }
-          try {
-            long left = Math.addExact(available.asLong(), sum);
-            if (sum < 0 && left < 0 && shortfalls.size() < Shortfall.MOST) {
-              shortfalls.add(new Shortfall(key.asUtf8(), Math.negateExact(left)));
-            }
-          } catch (ArithmeticException e) {
-            overflowing.add(account);
-          }
-        });
-    if (ruledOut != null) {
-      return new Netting.Check(false, ruledOut, null, shortfalls);
-    }
-    if (!faults.isEmpty()) {
-      var first = faults.entrySet().iterator().next();
-      return new Netting.Check(false, first.getValue().reason(), first.getKey(), shortfalls);
-    }
-    if (!shortfalls.isEmpty()) {
-      return new Netting.Check(false, Declines.INSUFFICIENT_FUNDS.reason(), null, shortfalls);
-    }
-    // Last, or a credit that nothing covers would tell how much its account holds.
-    return overflowing.isEmpty()
-        ? new Netting.Check(true, null, null, shortfalls)
-        : new Netting.Check(false, Bound.OVERFLOW.reason(), overflowing.get(0), shortfalls);
-  }
-
-  /** Why the cut-off or the policy would decline a netting. A policy may write, so it is tried. */
-  private static @Nullable String reasonOfRules(Transaction tx, Netting netting) {
-    if (isOperators(tx) || Rules.in(tx).equals(Rules.NONE)) {
-      return null;
-    }
-    Attempted tried = tx.attempt(Ledger.NET, netting);
-    return ACCOUNT_FAULTS.stream().anyMatch(tried::declinedWith) ? null : tried.declineReason();
-  }
-
-  /** An operator's netting may debit any account, and is not under the members' {@link Rules}. */
-  private static boolean isOperators(Transaction tx) {
-    return tx.caller().role() == Role.OPERATOR;
-  }
-
   /** What a netting does to each account, if the caller may debit them. */
-  private static Map<String, Long> sums(Transaction tx, Netting netting) {
+  static Map<String, Long> sums(Transaction tx, Netting netting) {
     Map<String, Long> sums = new LinkedHashMap<>();
     for (Netting.Leg leg : netting.legs()) {
-      if (leg.amount() < 0 && !isOperators(tx)) {
+      if (leg.amount() < 0 && !Access.netsAsOperator(tx)) {
         Access.requireSpend(tx, leg.account());
       }
       sums.merge(leg.account(), leg.amount(), Long::sum);
@@ -156,10 +79,10 @@ final class Settlement {
     return sums;
   }
 
-  private static void requireMayTakePart(Transaction tx, String account, long sum) {
+  static void requireMayTakePart(Transaction tx, String account, long sum) {
     if (sum < 0) {
       Banks.requireMayPay(tx, Keys.bankOf(account));
-    } else if (!isOperators(tx)) { // Whoever winds a revoked bank up may still credit it.
+    } else if (!Access.netsAsOperator(tx)) { // Whoever winds a revoked bank up may still credit it.
       Banks.requireMayBePaid(tx, Keys.bankOf(account));
     }
   }
@@ -170,11 +93,14 @@ final class Settlement {
 
   static void net(Transaction tx, Netting netting, Funds funds) {
     Map<String, Long> sums = sums(tx, netting);
-    if (!isOperators(tx)) {
+    if (!Access.netsAsOperator(tx)) {
       Rules.in(tx).requireAllow(tx, netting);
     }
     sums.forEach((account, sum) -> requireMayTakePart(tx, account, sum));
-    sums.forEach((account, sum) -> funds.add(tx, account, netting.currency(), sum));
+    // Credits go first, so that a lack of funds does not hide a payee that does not exist.
+    sums.entrySet().stream()
+        .sorted(Comparator.comparing(sum -> sum.getValue() < 0))
+        .forEach(sum -> funds.add(tx, sum.getKey(), netting.currency(), sum.getValue()));
     String sender = tx.caller().name();
     Map<String, List<Netting.Leg>> shares = new LinkedHashMap<>();
     shares.put(sender, new ArrayList<>());

@@ -10,6 +10,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
@@ -61,8 +62,7 @@ final class ModelStore {
 
   /** The result, the reason for a decline, or "ok". Arguments and results pass through JSON. */
   Object call(Principal caller, String name, Object arguments) {
-    Procedure<?> procedure =
-        new Ledger().procedures().stream().filter(p -> p.name().equals(name)).findAny().get();
+    Procedure<?> procedure = procedure(name);
     if (!procedure.isQuery()) {
       date();
     }
@@ -188,6 +188,10 @@ final class ModelStore {
     return books.report().faults();
   }
 
+  private static Procedure<?> procedure(String name) {
+    return new Ledger().procedures().stream().filter(p -> p.name().equals(name)).findAny().get();
+  }
+
   private static <A> Object run(Procedure<A> procedure, Transaction tx, Object arguments) {
     Bytes json = arguments instanceof String text ? Bytes.utf8(text) : Json.write(arguments);
     return procedure.body().run(tx, Json.read(json, procedure.arguments()));
@@ -309,6 +313,19 @@ final class ModelStore {
     @Override
     public Object call(String procedure, Object arguments) {
       throw new UnsupportedOperationException("the ledger calls no other application");
+    }
+
+    /** Only as the first step of a query, which is all that the ledger needs. */
+    @Override
+    public Attempted attempt(String name, Object arguments) {
+      Tx trial = new Tx(caller);
+      try {
+        Object result = run(procedure(name), trial, arguments);
+        trial.applyAdds();
+        return new Attempted(result, null);
+      } catch (Decline decline) {
+        return new Attempted(null, decline.reason());
+      }
     }
 
     @Override

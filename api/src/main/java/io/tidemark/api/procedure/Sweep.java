@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Work that falls due with time, such as an expiry. The leader walks the table over and over, notes
  * the rows that fall due soon, and calls the procedure for each when its time comes, as an operator
- * with the node's name.
+ * with the node's name. {@link Transaction#isSweep} tells such a call from a real operator's.
  *
  * <p>The walk gets a twentieth of one core, so in a large table a row that falls due soon after it
  * is written waits for the walk. The call may come twice, or after the row has changed: the

@@ -14,8 +14,8 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Declines;
+import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Ledger;
-import io.tidemark.ledger.Netting;
 import io.tidemark.ledger.ProposedPayment;
 import io.tidemark.ledger.Queries.OfAccount;
 import io.tidemark.ledger.Tables;
@@ -67,6 +67,7 @@ public final class PaymentQueue implements Application {
     return List.of(
         new Procedure<>("queue.submit", Transfer.class, PaymentQueue::submit),
         new Procedure<>("queue.resolve", Everything.class, (tx, _) -> resolve(tx)),
+        Procedure.query("queue.try", Transfer.class, PaymentQueue::tryAlone),
         new Procedure<>("queue.cancel", OfAccount.class, PaymentQueue::cancelOldest),
         new Procedure<>("queue.policy", ProposedPayment.class, PaymentQueue::policy));
   }
@@ -83,10 +84,7 @@ public final class PaymentQueue implements Application {
   }
 
   private static Submitted submit(Transaction tx, Transfer payment) {
-    // The grants would let anybody's call spend, so the queue must check the caller.
-    if (!tx.caller().owns(Bytes.utf8(payment.from()))) {
-      throw TidemarkException.forbidden(payment.from() + " is not yours");
-    }
+    requireOwn(tx, payment);
     if (payment.message() != null && payment.message().length() > LONGEST_MESSAGE) {
       throw TidemarkException.badRequest("a message has up to " + LONGEST_MESSAGE + " characters");
     }
@@ -144,13 +142,28 @@ public final class PaymentQueue implements Application {
 
   /** Why the ledger would decline the payment even if it had the funds, or null. */
   private static String obstacleBesidesFunds(Transaction tx, Transfer payment) {
-    var legs =
-        List.of(
-            new Netting.Leg(payment.from(), -payment.amount()),
-            new Netting.Leg(payment.to(), payment.amount()));
-    var trial = new Netting(payment.currency(), legs, payment.message());
-    String reason = ((Netting.Check) tx.call(Ledger.CHECK_NET, trial)).reason();
-    return Declines.INSUFFICIENT_FUNDS.reason().equals(reason) ? null : reason;
+    String reason = (String) tx.call("queue.try", payment);
+    if (!Declines.INSUFFICIENT_FUNDS.reason().equals(reason)) {
+      return reason;
+    }
+    boolean payeeExists =
+        tx.get(Tables.AVAILABLE, Keys.balance(payment.to(), payment.currency())) != null;
+    return payeeExists ? null : Declines.NO_SUCH_ACCOUNT.reason();
+  }
+
+  /** Why the ledger would decline the payment now, or null. A query's attempt is always undone. */
+  private static String tryAlone(Transaction tx, Transfer payment) {
+    if (tx.caller().role() != Role.OPERATOR) {
+      requireOwn(tx, payment);
+    }
+    return tx.attempt(Ledger.TRANSFER, payment).declineReason();
+  }
+
+  /** The grants would let anybody's call spend, so the queue must check the caller. */
+  private static void requireOwn(Transaction tx, Transfer payment) {
+    if (!tx.caller().owns(Bytes.utf8(payment.from()))) {
+      throw TidemarkException.forbidden(payment.from() + " is not yours");
+    }
   }
 
   private static Object cancelOldest(Transaction tx, OfAccount of) {

@@ -2,6 +2,8 @@ package com.example.settlement;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Freeze;
 import io.tidemark.ledger.Fund;
@@ -94,6 +96,29 @@ class PaymentQueueTest extends Network {
 
     assertSettles(2);
     assertEquals("payments_waiting", call("c", Ledger.TRANSFER, pay("c", "a", 1)));
+  }
+
+  @Test
+  void aPaymentToARevokedBankHoldsUpOnlyItsOwnLine() {
+    submit("a", "b", 100);
+    submit("b", "a", 100);
+    submit("c", "d", 20);
+    call("operator", Ledger.FUND, new Fund("c/1", 10, "EUR", null));
+    store.put(Table.REVOKED, Bytes.utf8("name/d"), Bytes.EMPTY);
+
+    assertSettles(2);
+  }
+
+  @Test
+  void hugePaymentsThatCancelDoNotStopTheOthers() {
+    submit("a", "b", 100);
+    submit("b", "a", 100);
+    for (int i = 0; i < 2; i++) {
+      submit("c", "d", 5_000_000_000_000_000_000L);
+      submit("d", "c", 5_000_000_000_000_000_000L);
+    }
+
+    assertSettles(6);
   }
 
   private String submit(String payer, String payee, long amount) {

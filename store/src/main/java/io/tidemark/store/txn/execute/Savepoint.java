@@ -61,6 +61,7 @@ final class Savepoint {
     for (Map.Entry<KeyAccess, Change> each : changes.entrySet()) {
       KeyAccess now = each.getKey();
       Change change = each.getValue();
+      overflows |= now.overflows() && !change.before().overflows();
       for (Bound bound : isBounded(now) ? now.bounds() : List.<Bound>of()) {
         boolean counts =
             change.newBounds().contains(bound) || change.before().breachOf(bound, now.seen) == null;

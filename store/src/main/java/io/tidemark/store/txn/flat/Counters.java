@@ -1,5 +1,6 @@
 package io.tidemark.store.txn.flat;
 
+import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Bound;
@@ -33,9 +34,13 @@ final class Counters {
     return value == null ? 0 : (long) ByteWriter.LONG.get(value, 0);
   }
 
-  /** Throws the reason, if the adds cannot be made to a key that holds {@code base}. */
+  /**
+   * Throws the reason, if the adds cannot be made to a key that holds {@code base}. An overflow
+   * comes last.
+   */
   static void requireWithin(List<Bound> bounds, byte[] key, byte @Nullable [] base, long delta) {
-    long total = sum(numberIn(base, key), delta);
+    long before = numberIn(base, key);
+    long total = LongMath.saturatedAdd(before, delta);
     for (Bound bound : bounds) {
       if (base == null && bound.absent() != null) {
         throw bound.absent();
@@ -43,6 +48,9 @@ final class Counters {
       if (total < bound.min() || total > bound.max()) {
         throw bound.outside();
       }
+    }
+    if (overflows(before, delta)) {
+      throw Bound.OVERFLOW;
     }
   }
 }

@@ -138,7 +138,7 @@ public final class FlatRunWriter {
       put(Objects.requireNonNull(access.seen));
     }
     if (access.hasAdd()) {
-      flags |= putAdds(access.delta(), access.bounds());
+      flags |= putAdds(access.delta(), access.forDelta(access.bounds()));
     }
     long shape = KeyShape.of(ByteSlice.of(key));
     ByteWriter.LONG.set(

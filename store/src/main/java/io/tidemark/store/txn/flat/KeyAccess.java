@@ -7,6 +7,7 @@ import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.window.StoredKey;
+import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,6 +31,8 @@ public final class KeyAccess {
   public static final int UNDATED = -1;
 
   private static final int LARGE_BYTES = 64;
+  private static final Bound NEVER_MET =
+      new Bound(Long.MAX_VALUE, Long.MIN_VALUE, Bound.OVERFLOW, null);
 
   public final StoredKey key;
   public Dependence dependence = Dependence.NONE;
@@ -55,6 +58,10 @@ public final class KeyAccess {
   public int dateOffset = UNDATED;
 
   private long delta;
+
+  /** The sum of the adds is {@link #delta} plus this many times 2^64. */
+  private int carry;
+
   private @Nullable Bound bound;
   private @Nullable Set<Bound> otherBounds;
 
@@ -79,9 +86,44 @@ public final class KeyAccess {
     return bound != null;
   }
 
-  /** The sum of the adds. */
-  public long delta() {
-    return delta;
+  /** The sum of the adds, or the nearest number if it {@link #overflows}. */
+  long delta() {
+    return carry == 0 ? delta : carry < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+  }
+
+  /** Whether the sum of the adds does not fit in 64 bits. Later ones may mend that. */
+  public boolean overflows() {
+    return carry != 0;
+  }
+
+  /**
+   * The bounds that {@link #delta} breaks just when the true sum breaks these. If that sum
+   * overflows, a last one always declines.
+   */
+  List<Bound> forDelta(List<Bound> limits) {
+    if (!overflows()) {
+      return limits;
+    }
+    Stream<Bound> moved =
+        limits.stream()
+            .map(
+                limit ->
+                    new Bound(
+                        limit.min() == Long.MIN_VALUE ? limit.min() : lessExcess(limit.min()),
+                        limit.max() == Long.MAX_VALUE ? limit.max() : lessExcess(limit.max()),
+                        limit.outside(),
+                        limit.absent(),
+                        limit.named()));
+    return Stream.concat(moved, Stream.of(NEVER_MET)).toList();
+  }
+
+  private long lessExcess(long limit) {
+    BigInteger sum = BigInteger.valueOf(carry).shiftLeft(Long.SIZE).add(BigInteger.valueOf(delta));
+    BigInteger moved = BigInteger.valueOf(limit).add(BigInteger.valueOf(delta())).subtract(sum);
+    return moved
+        .max(BigInteger.valueOf(Long.MIN_VALUE))
+        .min(BigInteger.valueOf(Long.MAX_VALUE))
+        .longValue();
   }
 
   /** The bounds of the adds, in the order in which they are checked. */
@@ -117,6 +159,7 @@ public final class KeyAccess {
     value = null;
     dateOffset = UNDATED;
     delta = 0;
+    carry = 0;
     bound = null;
     otherBounds = null;
   }
@@ -134,6 +177,7 @@ public final class KeyAccess {
     value = copy.value;
     dateOffset = copy.dateOffset;
     delta = copy.delta;
+    carry = copy.carry;
     bound = copy.bound;
     otherBounds = copy.otherBounds == null ? null : new LinkedHashSet<>(copy.otherBounds);
   }
@@ -145,7 +189,8 @@ public final class KeyAccess {
 
   public void add(long amount, Bound limit) {
     requireCounter();
-    delta = Counters.sum(delta, amount);
+    carry += Counters.overflows(delta, amount) ? Long.signum(amount) : 0;
+    delta += amount;
     if (bound == null) {
       bound = limit;
     } else if (!bound.equals(limit)) {
@@ -160,6 +205,9 @@ public final class KeyAccess {
 
   /** The value after this run's writes if it was {@code before}, with no bound checked. */
   public byte @Nullable [] after(byte @Nullable [] before) {
+    if (overflows()) {
+      throw Bound.OVERFLOW;
+    }
     byte[] base = isSet ? value : before;
     return hasAdd()
         ? Bytes.ofLong(Counters.sum(Counters.numberIn(base, key.bytes()), delta)).array()
@@ -169,7 +217,8 @@ public final class KeyAccess {
   /** The decline if the adds break this bound on a key that held {@code before}, or else null. */
   public @Nullable Decline breachOf(Bound limit, byte @Nullable [] before) {
     try {
-      Counters.requireWithin(List.of(limit), key.bytes(), isSet ? value : before, delta);
+      Counters.requireWithin(
+          forDelta(List.of(limit)), key.bytes(), isSet ? value : before, delta());
       return null;
     } catch (Decline decline) {
       return decline;
@@ -178,6 +227,6 @@ public final class KeyAccess {
 
   /** Throws the decline, if the adds break a bound when they start from what the run has seen. */
   public void requireWithinBounds() {
-    Counters.requireWithin(bounds(), key.bytes(), isSet ? value : seen, delta);
+    Counters.requireWithin(forDelta(bounds()), key.bytes(), isSet ? value : seen, delta());
   }
 }

@@ -41,6 +41,8 @@ import io.tidemark.ledger.Tables;
 import io.tidemark.ledger.Transfer;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.embedded.EmbeddedStore;
+import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -426,6 +428,60 @@ class GoverningTheLedgerTest {
     assertThat(Stream.of(first, second).flatMap(page -> page.liquidity().stream()))
         .hasSize(153)
         .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSweepHasNoneOfAnOperatorsPowers() {
+    assertThat(run(A, hold("a/h", "app:other"))).isEqualTo("ok");
+    for (Call call :
+        List.of(
+            net(new Leg("a/1", -1), new Leg("b/1", 1)),
+            new Call(Ledger.OPEN, new Open(List.of(account("a/new", "EUR")))),
+            new Call(Ledger.FUND, new Fund("a/1", 1, "EUR", null)),
+            defund(1),
+            new Call(Ledger.LIMIT, new Limit("a/1", 1)),
+            new Call(Ledger.FREEZE, new Freeze("c", true)),
+            new Call(Ledger.CLOSE, new Close("today")),
+            new Call(Ledger.CUTOFF, Map.of()),
+            setPolicy(null),
+            batch(defund(1)))) {
+      assertThatThrownBy(() -> sweep(call)).hasMessageContaining("a sweep may not");
+      assertThatThrownBy(() -> sweep(via("fx", call))).hasMessageContaining("a sweep may not");
+      assertThat(run(OPERATOR, via("fx", call))).containsAnyOf("ok", "opened");
+    }
+    assertThat(sweep(via("fx", RELEASE))).isEqualTo("no_such_hold");
+    assertThat(sweep(new Call(Ledger.LAPSE, new Release("a/h")))).isEqualTo("hold_not_expired");
+    assertThat(sweep(via("other", RELEASE))).isEmpty();
+  }
+
+  @Test
+  void aSweepsNettingIsAMembers() {
+    Call netting = via("fx", net(new Leg("a/1", -1), new Leg("b/1", 1)));
+    assertThat(run(A, grant("app:fx", Level.SPEND, null))).isEqualTo("ok");
+    assertThat(sweep(netting)).isEmpty();
+
+    policy =
+        (_, _) -> {
+          throw new Decline("screened");
+        };
+    assertThat(run(OPERATOR, setPolicy("other.policy"))).isEqualTo("ok");
+    assertThat(sweep(netting)).isEqualTo("screened");
+    assertThat(run(OPERATOR, new Call(Ledger.CUTOFF, new Cutoff(START, null)))).isEqualTo("ok");
+    assertThat(sweep(netting)).isEqualTo("past_cutoff");
+  }
+
+  @Test
+  void aCheckThroughAnApplicationTellsNoStrangerHowShortAnAccountIs() {
+    assertThat(run(A, grant("app:fx", Level.SPEND, null))).isEqualTo("ok");
+    assertThat(run(A, via("fx", checkNet(1000)))).contains("insufficient_funds", "900");
+    assertThat(run(C, via("fx", checkNet(1000))))
+        .contains("insufficient_funds")
+        .doesNotContain("900");
+  }
+
+  private String sweep(Call call) {
+    var operation = new Operation.Call(call.procedure(), Json.write(call.arguments()));
+    return store.execute(Request.ofSweep(OPERATOR, operation)).result().body().asUtf8();
   }
 
   /** Needs the hold {@code a/h}. */

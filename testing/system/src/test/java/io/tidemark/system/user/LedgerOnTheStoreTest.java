@@ -8,6 +8,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.Shortfall;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Fund;
@@ -201,6 +202,40 @@ class LedgerOnTheStoreTest {
       query = query.at(page.next());
     } while (page.more());
     assertThat(amounts).containsExactly(1L, -1L);
+  }
+
+  @Test
+  void aBatchIsJudgedByItsTrueSumsThoughTheyPass64Bits() {
+    long huge = 5_000_000_000_000_000_000L;
+    Batch.Call out = pay("east/1", "east/2", huge);
+    Batch.Call back = pay("east/2", "east/1", huge);
+    Batch.Call absent = pay("east/none", "east/2", huge);
+    assertThat(answer(Ledger.BATCH, batch(out, out))).contains("insufficient_funds");
+    assertThat(answer(Ledger.BATCH, batch(absent, absent))).contains("no_such_account");
+    assertThat(answer(Ledger.BATCH, batch(out, out, back, back))).isEmpty();
+    Batch.Call quarter = pay("east/1", "east/2", 1L << 62);
+    assertThat(answer(Ledger.BATCH, batch(quarter, quarter, quarter, quarter)))
+        .contains("insufficient_funds");
+
+    asAdmin(batch(new Batch.Call(Ledger.FUND, new Fund("east/1", huge, "EUR", null))));
+    var declined = (Result.Declined) store.call(EAST, Ledger.BATCH, batch(out, out)).result();
+    assertThat(declined)
+        .isEqualTo(
+            new Result.Declined(
+                "insufficient_funds",
+                Json.write(List.of(new Shortfall("east/1,EUR", huge - 1))),
+                1));
+  }
+
+  @Test
+  void everyEntryOfALongNettingHasItsMessage() {
+    List<Netting.Leg> legs = new ArrayList<>(Collections.nCopies(70, new Netting.Leg("east/2", 1)));
+    legs.add(new Netting.Leg("east/2", -70));
+    answer(Ledger.NET, new Netting("EUR", legs, "wages"));
+    var query = new Statements.Query("east/2", null, null, null, null, null, null);
+    var page =
+        Json.read(store.call(EAST, Ledger.STATEMENT, query).result().json(), Statements.Page.class);
+    assertThat(page.entries()).hasSize(71).allMatch(entry -> "wages".equals(entry.message()));
   }
 
   private static Open inCurrencies(String bank, int count) {
