@@ -1,5 +1,7 @@
 package io.tidemark.api;
 
+import org.jspecify.annotations.Nullable;
+
 /** A key, its value, and the transaction that last wrote it. */
 public record Row(Bytes key, Bytes value, TxId version) {
   @Override
@@ -8,6 +10,20 @@ public record Row(Bytes key, Bytes value, TxId version) {
       throw new VersionNotYetKnown();
     }
     return version;
+  }
+
+  // The generated methods would read the field, and so pass by the check above.
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Row row
+        && key.equals(row.key)
+        && value.equals(row.value)
+        && version().equals(row.version());
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * (31 * key.hashCode() + value.hashCode()) + version().hashCode();
   }
 
   @Override

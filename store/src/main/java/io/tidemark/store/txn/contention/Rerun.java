@@ -85,6 +85,9 @@ public final class Rerun<T> {
         runs.add(run);
         nanos += run.runNanos;
         forecastToWrite.set(i, i + 1 < calls().size() && predicted.add(run));
+        if (predicted.changesSettings()) {
+          break;
+        }
       }
     } catch (VersionNotYetKnown mustGoFirst) {
       // The calls so far stand. That one leads the next rerun, where every row has its version.

@@ -4,8 +4,8 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.window.StoredKey;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /**
  * Keeps track of {@link Transaction#beginCall}. A bound is checked only by the sequencer, when the
@@ -14,7 +14,7 @@ import java.util.Map;
 final class NumberedCalls {
   private record Use(StoredKey key, Bound bound) {}
 
-  private final Map<Use, Bound> numbered = new HashMap<>();
+  private final SequencedMap<Use, Bound> numbered = new LinkedHashMap<>();
   int current = Decline.NO_CALL;
 
   /**
@@ -25,6 +25,18 @@ final class NumberedCalls {
     return bound.equals(Bound.NONE)
         ? bound
         : numbered.computeIfAbsent(new Use(key, bound), _ -> inCurrentCall(bound));
+  }
+
+  /** How many bounds have been given a number. */
+  int count() {
+    return numbered.size();
+  }
+
+  /** Forgets the bounds that were first given since there were so many. */
+  void undoTo(int count) {
+    while (numbered.size() > count) {
+      numbered.pollLastEntry();
+    }
   }
 
   private Bound inCurrentCall(Bound bound) {

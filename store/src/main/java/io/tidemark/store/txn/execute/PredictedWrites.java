@@ -49,6 +49,8 @@ public final class PredictedWrites {
   /** The keys of appended rows, which lack their stamps. */
   private final List<byte[]> appended = new ArrayList<>();
 
+  private boolean changesSettings;
+
   /** How a predicted write is shown to a reader. */
   static Versioned shown(byte @Nullable [] value) {
     return value == null ? WindowView.DELETED : new Versioned(0, VersionNotYetKnown.SEQNO, value);
@@ -56,6 +58,11 @@ public final class PredictedWrites {
 
   boolean isEmpty() {
     return writes.isEmpty() && appended.isEmpty();
+  }
+
+  /** If so, no run may follow, since runs take settings and the catalog from their snapshot. */
+  public boolean changesSettings() {
+    return changesSettings;
   }
 
   /** The last write to the key. */
@@ -81,6 +88,7 @@ public final class PredictedWrites {
               write.isPriorKnown(),
               write.prior().toVersioned());
       writes.put(key, prediction);
+      changesSettings |= ReadWriteSet.isSetting(key);
       if (sorted != null) {
         sorted.put(key.bytes(), prediction);
       }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Order;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.store.IndexSpace;
 import io.tidemark.store.Snapshot;
@@ -360,7 +361,12 @@ final class ReadWriteSet implements StoredReader {
     }
     countWrite(access, Long.BYTES);
     fetchLater(access);
-    access.add(delta, bound);
+    try {
+      access.add(delta, bound);
+    } catch (TidemarkException notACounter) {
+      depend(access, Dependence.VALUE); // The refusal rests on it, and it may be a prediction.
+      throw notACounter;
+    }
   }
 
   /** Looks up the keys that the run has only written, many at once so that their waits overlap. */
@@ -447,7 +453,7 @@ final class ReadWriteSet implements StoredReader {
     }
   }
 
-  private static boolean isSetting(StoredKey key) {
+  static boolean isSetting(StoredKey key) {
     return SettingsCache.covers(key.bytes(), 0, key.bytes().length);
   }
 

@@ -562,10 +562,14 @@ final class TransactionContext implements StoredTransaction {
   /** Returns what takes the run back to a savepoint that has just been opened. */
   private Runnable undoing(Savepoint point) {
     int appendedBefore = appended;
+    int boundsBefore = numberedCalls == null ? 0 : numberedCalls.count();
     int stepsBefore = lastSteps == null ? 0 : lastSteps.size();
     return () -> {
       readWriteSet.rollBackTo(point);
       appended = appendedBefore;
+      if (numberedCalls != null) {
+        numberedCalls.undoTo(boundsBefore);
+      }
       if (lastSteps != null) {
         lastSteps.subList(stepsBefore, lastSteps.size()).clear();
       }

@@ -414,8 +414,7 @@ public final class Sequencer<T> {
     }
     boolean needsWindow =
         run.isTransaction() || run.keyCount() > 0 || !contender.prepared().ranges.isEmpty();
-    return (!run.isTransaction() || run.seqno() >= window.settingsSince())
-        && (!needsWindow || run.seqno() >= window.view().floor());
+    return !needsWindow || run.seqno() >= Math.max(window.settingsSince(), window.view().floor());
   }
 
   /** The answer if another attempt at this request was sequenced while this one ran. */
