@@ -6,6 +6,7 @@ import io.tidemark.api.Role;
 import io.tidemark.log.NodeId;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.archive.ArchiveKey;
+import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.HistoryPin;

@@ -3,10 +3,7 @@ package io.tidemark.cli.operate;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.admin.ClusterFolder;
-import io.tidemark.api.ErrorCode;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
@@ -140,24 +137,12 @@ final class ArchiveMoveCommand extends ClientCommand {
       throw new IOException(
           "no node that answers has the cluster's history; run 'tidemark status'");
     }
-    var cluster = client();
     return new ArchiveMove.Cluster(
         new HistoryId(node.getHistory()),
         node.getArchive().getFirstTerm(),
         node.getAncestorsCount() == 0
             ? TxId.ZERO
-            : Wire.txId(node.getAncestorsList().getLast().getCutAt()),
-        id -> {
-          try {
-            // A cluster that has stopped may lack commits, but has given none of them up.
-            return !node.getLeader().isEmpty() && cluster.status(id) == TxStatus.INVALID;
-          } catch (TidemarkException e) {
-            if (e.code() != ErrorCode.LOST) {
-              throw e;
-            }
-            return true;
-          }
-        });
+            : Wire.txId(node.getAncestorsList().getLast().getCutAt()));
   }
 
   private void abandon(ArchiveMove move, Archive old) {

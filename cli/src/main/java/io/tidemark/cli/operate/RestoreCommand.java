@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.ForkNote;
-import io.tidemark.admin.SeenArchive;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.user.SignatureOptions;
@@ -15,7 +14,7 @@ import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
-import io.tidemark.server.archive.Succession;
+import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.audit.ActsFile;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
@@ -90,6 +89,11 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Whose end or time is meant, if the restore says that it cannot tell.")
   @Nullable Long incarnation;
 
+  @Option(
+      names = "--given-up",
+      description = "The ID of --to may be one that a recovery gave up. Restore that history.")
+  boolean takesGivenUp;
+
   @Mixin RestoreSuccession succession = new RestoreSuccession();
   @Mixin BackupKeys keys = new BackupKeys();
   @Mixin SignatureOptions signatures = new SignatureOptions();
@@ -142,16 +146,16 @@ public final class RestoreCommand implements Callable<Integer> {
     }
     Map<Bytes, Bytes> revoked = new TreeMap<>();
     for (String key : ClusterFolder.revokedBeside(files.getLast())) {
-      revoked.put(Bytes.utf8(key), Bytes.utf8("init"));
+      revoked.put(Bytes.utf8(key), Hindsight.BY_RESTORE);
     }
     long forkedTerm = forked ? Long.MAX_VALUE : ForkNote.termIn(files.getLast().resolveSibling(""));
-    var noted = new Hindsight(revoked, forkedTerm);
+    var noted = new Hindsight(revoked, forkedTerm, 0);
     LoopbackOrder order = LoopbackOrder.around(files.getLast());
     order.withdraw();
     try {
-      succession.check(config, archive);
+      Hindsight since = noted.plus(succession.check(files.getLast(), config, archive));
       Restoration done =
-          archive == null ? fromBackup(config, noted) : fromArchive(archive, config, noted);
+          archive == null ? fromBackup(config, since) : fromArchive(archive, config, since);
       String source = archive == null ? files.getFirst().toString() : archive.toString();
       new ActsFile(new FileDisk(config.data()))
           .leave(
@@ -208,23 +212,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restoration fromBackup(NodeConfig config, Hindsight noted) throws IOException {
-    Hindsight since = noted;
-    ArchiveConfig own = config.archive();
-    if (own != null && config.incarnation() > 0) {
-      Archive later = Archive.open(own.url(), own.key(), config);
-      long archivedTerm;
-      try (var _ = later.store()) {
-        since = noted.plus(hindsightIn(later));
-        archivedTerm = Succession.of(later).highestTerm();
-      } catch (IOException e) {
-        throw new IOException(
-            "cannot read the revocations in the archive: %s. If it is meant to be new, make that folder; for a bucket that is lost, give init another"
-                .formatted(e.getMessage()),
-            e);
-      }
-      Restoration.requireSuccessor(config, archivedTerm);
-    }
+  private Restoration fromBackup(NodeConfig config, Hindsight since) throws IOException {
     keys.lookBeside(config.tls().ca());
     Signers signers = signers(config);
     // A successor takes any cluster's backup of 0.1.0, which is what a forger would claim to have.
@@ -253,7 +241,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restoration fromArchive(URI url, NodeConfig config, Hindsight noted) throws IOException {
+  private Restoration fromArchive(URI url, NodeConfig config, Hindsight since) throws IOException {
     ArchiveConfig own = config.archive();
     if (own == null || config.incarnation() == 0) {
       throw new IOException(
@@ -269,8 +257,8 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       return Restoration.run(
           config,
-          Restoration.firstTerm(config, config.cluster(), Succession.of(source).highestTerm()),
-          noted.plus(hindsightIn(source)),
+          Restoration.firstTerm(config, since.highestTerm()),
+          since,
           engine ->
               restore.into(
                   engine,
@@ -284,10 +272,6 @@ public final class RestoreCommand implements Callable<Integer> {
     return signatures.signers(Optional.of(config.tls().ca()));
   }
 
-  private static Hindsight hindsightIn(Archive archive) throws IOException {
-    return new Hindsight(archive.revocations(), Succession.of(archive).forkedTerm());
-  }
-
   private ArchiveRestore plan(Archive source) throws IOException {
     if (to == null) {
       ArchiveRestore restore = until(source, Long.MAX_VALUE);
@@ -296,7 +280,10 @@ public final class RestoreCommand implements Callable<Integer> {
       return restore;
     }
     if (to.matches("[0-9.]+")) {
-      return ArchiveRestore.to(source, TxId.parse(to));
+      TxId id = TxId.parse(to);
+      return takesGivenUp
+          ? ArchiveRestore.toEvenIfGivenUp(source, id)
+          : ArchiveRestore.to(source, id);
     }
     try {
       var restore = until(source, OffsetDateTime.parse(to).toInstant().toEpochMilli());

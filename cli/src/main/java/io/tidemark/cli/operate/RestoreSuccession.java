@@ -1,19 +1,26 @@
 package io.tidemark.cli.operate;
 
-import io.tidemark.admin.SeenArchive;
 import io.tidemark.server.archive.Archive;
+import io.tidemark.server.archive.Heir;
+import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.archive.Succession;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Restoration;
+import io.tidemark.server.transfer.Restoration.Hindsight;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Settles whether a restored cluster writes to its parent's archive, or only reads it. */
+/**
+ * Finds out what the archives know of the time since a restored state, and settles whether the
+ * restored cluster takes them over.
+ */
 final class RestoreSuccession {
   private static final String REHEARSAL =
       ("This cluster will only read its parent's archive, and archive nothing, as suits a rehearsal."
@@ -28,24 +35,84 @@ final class RestoreSuccession {
               + " later restores follow it, and the old cluster stops.")
   boolean takesOver;
 
+  @Option(
+      names = "--old-archive-lost",
+      description =
+          "Take over though the old cluster's archive is out of reach. Its revocations are then not"
+              + " applied, and nothing stops the old cluster.")
+  boolean isOldArchiveLost;
+
+  /** The places of the parent's archive that have been reached. */
+  private final Set<URI> parents = new LinkedHashSet<>();
+
+  /** Empty unless the parent's archive is out of reach. */
+  private String parentsFault = "";
+
   /**
-   * Refuses a take-over that cannot succeed, before the restore has taken hours.
-   *
-   * @param source the archive that is restored from, if any
+   * Reads the archive that is restored from, the new cluster's and the old one's. It refuses a
+   * take-over that cannot succeed, before the restore has taken hours.
    */
-  void check(NodeConfig config, @Nullable URI source) throws IOException {
+  Hindsight check(Path configFile, NodeConfig config, @Nullable URI source) throws IOException {
     ArchiveConfig own = config.archive();
-    if (!takesOver) {
-      return;
-    }
     if (own == null || config.incarnation() == 0) {
-      throw new IllegalArgumentException(
-          "--take-over needs a cluster with an archive, made by 'tidemark init --from'");
+      if (takesOver) {
+        throw new IllegalArgumentException(
+            "--take-over needs a cluster with an archive, made by 'tidemark init --from'");
+      }
+      return Hindsight.NONE;
     }
-    Archive archive = Archive.open(source == null ? own.url() : source, own.key(), config);
-    try (var _ = archive.store()) {
-      Succession.of(archive).requireMayTakeOver();
+    Heir heir = Heir.of(config, own);
+    if (source != null) {
+      parents.add(source);
     }
+    Set<URI> places = new LinkedHashSet<>(parents);
+    try {
+      var _ = heir.visit(own.url(), Archive::revocations);
+      places.add(own.url());
+    } catch (IOException e) {
+      if (source == null) {
+        throw new IOException(
+            "cannot read the revocations in the archive: %s. If it is meant to be new, make that folder; for a bucket that is lost, give init another"
+                .formatted(e.getMessage()),
+            e);
+      }
+    }
+    SeenArchive parent = SeenArchive.ofParent(configFile).orElse(null);
+    if (parent != null && parent.url() != null && !parent.mayBeAt(own.url())) {
+      findParent(heir, parent.url(), takesOver && source == null && !isOldArchiveLost);
+    }
+    places.addAll(parents);
+    Hindsight known = Hindsight.NONE;
+    for (URI place : places) {
+      known = known.plus(heir.visit(place, archive -> read(archive, config)));
+    }
+    return known;
+  }
+
+  private void findParent(Heir heir, URI lastKnown, boolean isNeeded) throws IOException {
+    try {
+      URI place = heir.findParent(lastKnown);
+      var _ = heir.visit(place, Archive::revocations);
+      parents.add(place);
+    } catch (IOException e) {
+      if (isNeeded) {
+        throw new IOException(
+            ("the old cluster's archive %s cannot be read: %s. It has the latest revocations, and"
+                    + " only it can stop the old cluster. Bring it back, or give --old-archive-lost")
+                .formatted(lastKnown, e.getMessage()),
+            e);
+      }
+      parentsFault = Heir.parentIsNotTold(lastKnown, e);
+    }
+  }
+
+  private Hindsight read(Archive archive, NodeConfig config) throws IOException {
+    Succession succession = Succession.of(archive);
+    if (takesOver) {
+      succession.requireMayTakeOver();
+    }
+    Restoration.requireSuccessor(config, succession.highestTermInUse());
+    return new Hindsight(archive.revocations(), succession.forkedTerm(), succession.highestTerm());
   }
 
   /** Records a finished restore in the archive, unless it is a rehearsal. Returns what to print. */
@@ -60,27 +127,26 @@ final class RestoreSuccession {
     if (!takesOver && (parent.isEmpty() || parent.get().mayBeAt(own.url()))) {
       return REHEARSAL;
     }
-    Archive archive = Archive.open(own.url(), own.key(), config);
-    Archive parents = Archive.open(source == null ? own.url() : source, own.key(), config);
+    Heir heir = Heir.of(config, own);
+    Archive archive = heir.places().open(own.url());
     long term = done.position().term();
-    try (var _ = archive.store();
-        var _ = parents.store()) {
+    long now = System.currentTimeMillis();
+    try (var _ = archive.store()) {
       archive.store().create();
       Succession succession = Succession.of(archive);
       if (!takesOver && !succession.isEmpty()) {
         return REHEARSAL;
       }
-      succession.takeOver(term, done.restored());
+      succession.takeOver(term, done.restored(), now);
       if (!takesOver) {
-        return "Began a new archive in %s.%n".formatted(own.url());
+        return "Began a new archive in %s. %s".formatted(own.url(), parentsFault).strip()
+            + System.lineSeparator();
       }
-      Succession before = Succession.of(parents);
-      if (!before.isRecorded(term)) {
-        before.takeOver(term, done.restored());
-        before.leaveFor(own.url());
+      for (URI place : parents) {
+        heir.succeed(place, term, done.restored(), now);
       }
-      return "It has taken the archive over. The old cluster stops, if it still runs.%n"
-          .formatted();
+      return "It has taken the archive over. %s%n"
+          .formatted(parentsFault.isEmpty() ? Heir.PARENT_IS_TOLD : parentsFault);
     } catch (IOException e) {
       String failure =
           ("the state is restored, but the archive could not be prepared: %s. Once the cluster is"

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
-import io.tidemark.admin.SeenArchive;
 import io.tidemark.admin.UnreportedActs;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
@@ -17,6 +16,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.client.KeptHeads;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
+import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;

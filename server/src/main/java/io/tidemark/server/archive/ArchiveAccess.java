@@ -88,6 +88,9 @@ final class ArchiveAccess {
       return new Decision(Use.STOPS, obstacle.get());
     }
     succession.requireNotLeft(archive.incarnation());
+    for (ArchiveIdentity.Entry record : identity.unproved()) {
+      record.proveIn(archive);
+    }
     if (!isOwner && (self.isPastMark() || !adopts)) {
       succession.register(self.history());
     }
@@ -95,10 +98,19 @@ final class ArchiveAccess {
     return WRITES;
   }
 
+  /** The recoveries that the last decision found. */
+  Epochs epochs() {
+    return checked == null ? Epochs.NONE : Epochs.of(checked);
+  }
+
   private Decision asAStranger(Self self, ArchiveIdentity identity, boolean exists)
       throws IOException {
     if (identity.isArriving()) {
       throw Succession.unfinishedMove();
+    }
+    if (new Succession(archive, identity).wasRedone(self.firstTerm())) {
+      return new Decision(
+          Use.STOPS, "the archive was taken over by a later restore into this cluster's folder");
     }
     if (archive.incarnation() == 0 && identity.historyOf(0).isPresent()) {
       return new Decision(

@@ -1,6 +1,6 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.api.Bytes;
+import com.google.common.collect.Comparators;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.ArchiveEvidence;
@@ -11,10 +11,14 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.ArchiveAccess.Use;
+import io.tidemark.server.archive.Epochs.Recovery;
 import io.tidemark.server.config.ArchiveConfig;
+import io.tidemark.server.transfer.Restoration.Hindsight;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -35,13 +39,19 @@ public final class ArchiveCycle {
   static final Duration IDLE_PAUSE = Duration.ofSeconds(3);
   private static final Duration STARTING_PAUSE = Duration.ofMillis(200);
 
+  /** This node's way along one of the archive's {@linkplain Epochs parts}. */
+  record Writer(Archive part, Archiver archiver, Bookmark bookmark) {}
+
   private final Archive archive;
   private final Archiver.Host host;
   private final ArchiveWatch watch;
-  private final Bookmark bookmark;
-  private final Archiver archiver;
+  private final ArchiveConfig settings;
+  private final Disk notes;
+  private final LogReader log;
+  private final Executor helpers;
   private final Set<String> savedRevocations = new HashSet<>();
   private volatile long revocationsSeqno;
+  private volatile Writer writer;
 
   /**
    * Goes on from what an earlier start has left in the notes.
@@ -59,9 +69,25 @@ public final class ArchiveCycle {
     this.host = host;
     var access = new ArchiveAccess(archive, new NewArchive(notes));
     watch = new ArchiveWatch(archive, access, notes, host::nowNanos);
-    bookmark = new Bookmark(notes, settings.url());
-    TxId through = bookmark.read().orElse(log.base());
-    archiver = new Archiver(archive, log, host, through, settings.delay(), helpers);
+    this.settings = settings;
+    this.notes = notes;
+    this.log = log;
+    this.helpers = helpers;
+    writer = writerOf(archive.incarnation(), TxId.ZERO);
+  }
+
+  private Writer writerOf(long number, TxId start) {
+    Archive part = archive.in(number);
+    Bookmark bookmark = bookmarkIn(number);
+    TxId through = bookmark.read().orElse(Comparators.max(log.base(), start));
+    return new Writer(
+        part, new Archiver(part, log, host, start, through, settings.delay(), helpers), bookmark);
+  }
+
+  private Bookmark bookmarkIn(long part) {
+    return new Bookmark(
+        notes,
+        part == archive.incarnation() ? settings.url() : URI.create(settings.url() + "#" + part));
   }
 
   /**
@@ -70,6 +96,8 @@ public final class ArchiveCycle {
    * @param revocations reads the committed rows of the table of revocations
    */
   public Duration step(Supplier<List<Row>> revocations) throws IOException {
+    Writer current = writer;
+    Archiver archiver = current.archiver;
     TxId before = archiver.progress().through();
     try {
       ReplicaStatus replicaStatus = host.replicaStatus();
@@ -85,7 +113,10 @@ public final class ArchiveCycle {
       if (stop != null && watch.allows(Use.WRITES)) {
         Succession.of(archive).noteFork(stop.forkedTerm());
       }
-      if (!watch.allows(Use.WRITES) || lackedEnd().isPresent()) {
+      if (watch.allows(Use.WRITES) && replicaStatus.serving() && followRecovery(replicaStatus)) {
+        return Duration.ZERO;
+      }
+      if (!watch.allows(Use.WRITES) || !isInItsPart() || lackedEnd().isPresent()) {
         return BUSY_PAUSE;
       }
       if (!replicaStatus.serving()) {
@@ -107,9 +138,68 @@ public final class ArchiveCycle {
       throw e;
     } finally {
       if (!archiver.progress().through().equals(before)) {
-        bookmark.write(archiver.progress().through());
+        current.bookmark.write(archiver.progress().through());
       }
     }
+  }
+
+  /** Goes on in the part of a recovery that has been committed, and says whether it has. */
+  private boolean followRecovery(ReplicaStatus replicaStatus) throws IOException {
+    long term = partFor(replicaStatus);
+    if (isInItsPart() || missedRecovery().isPresent()) {
+      return false;
+    }
+    if (term == archive.incarnation()) {
+      writer = writerOf(term, TxId.ZERO);
+      return true;
+    }
+    TermHistory terms = replicaStatus.terms();
+    long cut = terms.firstSeqnoAfter(term - 1).orElseThrow() - 1;
+    if (cut >= log.base().seqno()
+        && log.read(cut, 0).stream().noneMatch(entry -> entry.term() == term)) {
+      return false; // The disk may still hold what was given up.
+    }
+    Epochs epochs = watch.epochs();
+    long shared = epochs.thatBegan(term).map(Recovery::sharedSeqno).orElse(Long.MAX_VALUE);
+    boolean isRecorded = shared <= cut;
+    if (!isRecorded || bookmarkIn(term).read().isEmpty()) {
+      long earlier = epochs.partBefore(archive.incarnation(), terms, term);
+      long found = writerOf(earlier, TxId.ZERO).archiver.lastSharedThrough(cut);
+      if (found < shared) {
+        new Recovery(archive.incarnation(), term, new TxId(terms.termAt(cut), cut), found)
+            .addTo(archive);
+        shared = found;
+      }
+    }
+    writer = writerOf(term, new TxId(terms.termAt(shared), shared));
+    watch.noteContradiction(null);
+    // The head of its first chunk is what stops the nodes that were given up.
+    writer.archiver.hurry(cut + 1);
+    return true;
+  }
+
+  /** The number of the part that this node's committed history goes on in. */
+  private long partFor(ReplicaStatus replicaStatus) {
+    TermHistory committed = replicaStatus.terms().truncateAfter(replicaStatus.committed().seqno());
+    long term = committed.recoveryTerm();
+    long recorded = watch.epochs().partBefore(archive.incarnation(), committed, Long.MAX_VALUE);
+    // Release 0.3.0 went on in the same part after a recovery that gave up nothing archived.
+    boolean hasGoneOn = watch.end().filter(end -> end.id().term() >= term).isPresent();
+    return term <= committed.incarnation().term() || hasGoneOn ? recorded : term;
+  }
+
+  private boolean isInItsPart() {
+    long part = writer.part.incarnation();
+    return part == partFor(host.replicaStatus())
+        && part == watch.epochs().lastPartOf(archive.incarnation());
+  }
+
+  /** The archive's last recovery, if this node is behind it or was given up by it. */
+  Optional<Recovery> missedRecovery() {
+    Epochs epochs = watch.epochs();
+    return epochs
+        .thatBegan(epochs.lastPartOf(archive.incarnation()))
+        .filter(last -> last.term() > partFor(host.replicaStatus()));
   }
 
   /** See {@link ArchiveService#evidence}. */
@@ -119,13 +209,15 @@ public final class ArchiveCycle {
 
   /** The log after this sequence number must not leave the disk. */
   public long logNeededAfter() {
-    return watch.allows(Use.READS) ? Long.MAX_VALUE : archiver.progress().through().seqno();
+    return watch.allows(Use.READS) ? Long.MAX_VALUE : writer.archiver.progress().through().seqno();
   }
 
   /** A restore from the archive can reach this sequence number. */
   public long archivedSeqno() {
-    Archiver.Progress progress = archiver.progress();
-    return progress.restorable() && watch.allows(Use.WRITES) ? progress.through().seqno() : 0;
+    Archiver.Progress progress = writer.archiver.progress();
+    return progress.restorable() && watch.allows(Use.WRITES) && isInItsPart()
+        ? progress.through().seqno()
+        : 0;
   }
 
   /** The archive has every revocation through this sequence number. */
@@ -133,13 +225,21 @@ public final class ArchiveCycle {
     return revocationsSeqno;
   }
 
-  /** The keys of the archive's revocations, but for the known ones. */
+  /**
+   * The keys of the archive's revocations, but for the known ones. A certificate that a restore has
+   * revoked is left out too: no recovery can lose its own restore, and another cluster's has
+   * revoked this one's nodes.
+   */
   public Set<String> revocationKeys(Set<String> known) throws IOException {
     if (Succession.of(archive).isEmpty()) {
       throw ArchiveAccess.notThere();
     }
-    return archive.revocationsOtherThan(known).keySet().stream()
-        .map(Bytes::asUtf8)
+    return archive.revocationsOtherThan(known).entrySet().stream()
+        .filter(
+            row ->
+                !row.getValue().equals(Hindsight.BY_RESTORE)
+                    || row.getKey().asUtf8().startsWith(Revocations.NAME_PREFIX))
+        .map(row -> row.getKey().asUtf8())
         .collect(Collectors.toSet());
   }
 
@@ -147,13 +247,17 @@ public final class ArchiveCycle {
     return watch;
   }
 
-  Archiver archiver() {
-    return archiver;
+  /** It is replaced after a recovery. */
+  Writer writer() {
+    return writer;
   }
 
   /** Every job that stores or deletes anything asks this first. */
   boolean mayWrite() {
-    return watch.allows(Use.WRITES) && host.replicaStatus().serving() && aheadBy().isEmpty();
+    return watch.allows(Use.WRITES)
+        && host.replicaStatus().serving()
+        && isInItsPart()
+        && aheadBy().isEmpty();
   }
 
   /** A commit that the archive holds and this cluster lacks. */
@@ -176,7 +280,7 @@ public final class ArchiveCycle {
         replicaStatus.terms().incarnation().term(),
         isFromEarlierRelease(replicaStatus),
         replicaStatus.head() != null,
-        bookmark.exists());
+        writer.bookmark.exists());
   }
 
   private void saveRevocations(List<Row> rows) throws IOException {

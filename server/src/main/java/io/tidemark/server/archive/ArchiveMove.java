@@ -29,10 +29,8 @@ public final class ArchiveMove {
    *
    * @param firstTerm the term of its restore's mark, or 0 if that is unknown or it is no successor
    * @param restored the last ID that its restore kept
-   * @param hasGivenUp whether it says that an ID is not in its history, as after a recovery
    */
-  public record Cluster(
-      HistoryId history, long firstTerm, TxId restored, Predicate<TxId> hasGivenUp) {}
+  public record Cluster(HistoryId history, long firstTerm, TxId restored) {}
 
   /** Waits until no node writes to the old place any more. */
   public interface Pause {
@@ -125,17 +123,35 @@ public final class ArchiveMove {
       hasReadTarget = true;
       copyAll(source, true);
     }
-    for (ArchiveIdentity.Entry record : old.records()) {
-      if (record.incarnation() < source.incarnation()
-          ? record.kind() != Kind.LEFT && record.kind() != Kind.ARRIVING
-          : isOwn && (record.kind() == Kind.LOST || record.kind() == Kind.FORKED)) {
-        target.put(record.nameIn(target), contentOf(source, record));
-      }
-    }
+    copyRecords(source, old, record -> isCopiedFirst(record, isOwn));
     finish();
+    copyRecords(source, old, record -> isOwn && record.kind() == Kind.TAKEOVER);
     // The parents' objects in the new place are copies, which no other cluster uses.
     if (cluster.firstTerm > 0) {
-      Succession.of(target).takeOver(cluster.firstTerm, cluster.restored);
+      Succession.of(target)
+          .takeOver(cluster.firstTerm, cluster.restored, System.currentTimeMillis());
+    }
+  }
+
+  /** The own history's record, and that of its take-over, would let the nodes in. */
+  private boolean isCopiedFirst(ArchiveIdentity.Entry record, boolean isOwn) {
+    boolean isParents = record.incarnation() < target.incarnation();
+    return switch (record.kind()) {
+      case LEFT, ARRIVING -> false;
+      case HISTORY, TAKEOVER -> isParents;
+      case RECOVERY -> isOwn || Epochs.Recovery.of(record).term() < target.incarnation();
+      case LOST, FORKED -> isOwn || isParents;
+    };
+  }
+
+  private void copyRecords(
+      Archive source, ArchiveIdentity old, Predicate<ArchiveIdentity.Entry> isWanted)
+      throws IOException {
+    List<ArchiveIdentity.Entry> present = ArchiveIdentity.read(target).records();
+    for (ArchiveIdentity.Entry record : old.records()) {
+      if (isWanted.test(record) && !present.contains(record)) {
+        record.putInto(target, contentOf(source, record));
+      }
     }
   }
 
@@ -196,22 +212,19 @@ public final class ArchiveMove {
   /** It goes by the folders that are there, so that none is forgotten. */
   private void copyAll(Archive source, boolean isOwn) throws IOException {
     long own = source.incarnation();
-    long kept = isOwn ? keptThrough(source) : Long.MAX_VALUE;
+    Epochs epochs = Epochs.of(ArchiveIdentity.read(source));
     List<String> shared = new ArrayList<>(foldersToCopy(source, source.cluster() + "/"));
     for (long incarnation : source.incarnations()) {
       String root = source.in(incarnation).root();
       shared.remove(root);
-      if (incarnation < own || (isOwn && incarnation == own)) {
+      if (incarnation < own || (isOwn && epochs.incarnationOf(incarnation) == own)) {
         for (String folder : foldersToCopy(source, root)) {
-          copy(
-              source,
-              folder,
-              name -> incarnation < own || seqnoOf(source, name).orElse(0L) <= kept);
+          copyFolder(source, folder);
         }
       }
     }
     for (String folder : shared) {
-      copy(source, folder, _ -> true);
+      copyFolder(source, folder);
     }
   }
 
@@ -223,47 +236,12 @@ public final class ArchiveMove {
         .toList();
   }
 
-  /** After a recovery, the archive's last chunks may hold commits that the cluster gave up. */
-  private long keptThrough(Archive source) throws IOException {
-    long kept = Long.MAX_VALUE;
-    TxId vouched = LogReach.of(source).vouched();
-    if (vouched.seqno() > 0 && cluster.hasGivenUp.test(vouched)) {
-      kept = 0;
-    }
-    for (Optional<Archive.Span> span = source.lastSpan();
-        span.isPresent();
-        span = source.lastSpanBefore(span.get().last())) {
-      try {
-        if (!cluster.hasGivenUp.test(source.get(span.get()).end())) {
-          return Math.max(kept, span.get().last());
-        }
-        kept = 0;
-      } catch (DamagedObjectException _) {
-        // It is not copied anyway.
-      }
-    }
-    return kept;
-  }
-
-  private static Optional<Long> seqnoOf(Archive source, String name) {
-    return source
-        .spanOf(name)
-        .or(() -> source.appends().spanOf(name))
-        .or(() -> source.announcements().spanOf(name))
-        .map(Archive.Span::last)
-        .or(
-            () ->
-                name.startsWith(source.folder("state"))
-                    ? StateCopy.parse(name).map(copy -> copy.position().seqno())
-                    : ChunkHead.parse(name).map(head -> head.end().seqno()));
-  }
-
-  private void copy(Archive source, String folder, Predicate<String> isWanted) throws IOException {
+  private void copyFolder(Archive source, String folder) throws IOException {
     source.forEachPage(
         folder,
         names ->
             atOnce.forEach(
-                (hasReadTarget ? lacking(folder, names) : names).stream().filter(isWanted).toList(),
+                hasReadTarget ? List.copyOf(lacking(folder, names)) : names,
                 name -> copy(source, name),
                 this::note));
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Rebuilds the state at an ID or a time: the newest copy before it, and then the log. */
 public final class ArchiveRestore {
@@ -46,14 +47,34 @@ public final class ArchiveRestore {
     return new ArchiveRestore(archive, log, terms, seqno, Long.MAX_VALUE);
   }
 
-  /** To a Committed ID of any incarnation. */
+  /** To a Committed ID of any incarnation, unless a recovery has given it up. */
   public static ArchiveRestore to(Archive archive, TxId id) throws IOException {
+    ArchiveRestore restore = toEvenIfGivenUp(archive, id);
+    Epochs epochs = restore.log.epochs();
+    long part = restore.archive.incarnation();
+    long last = epochs.lastPartOf(epochs.incarnationOf(part));
+    if (part != last) {
+      TermHistory kept =
+          archive.in(last).lastReadableChunk().map(LogChunk::terms).orElse(restore.terms);
+      Epochs.Recovery recovery = epochs.thatGaveUp(part, id, kept).orElse(null);
+      if (recovery != null) {
+        throw new IOException(
+            ("the archive has %s only in the history that was given up by the recovery of term %d. To"
+                    + " restore that history all the same, add --given-up")
+                .formatted(id, recovery.term()));
+      }
+    }
+    return restore;
+  }
+
+  /** The same, in whichever history has the ID. */
+  public static ArchiveRestore toEvenIfGivenUp(Archive archive, TxId id) throws IOException {
     var log = new ArchivedLog(archive, _ -> {});
-    LogChunk chunk = chunkWithTermsOf(id, log).orElse(null);
-    if (chunk == null) {
+    ArchivedLog.Found found = chunkWithTermsOf(id, log).orElse(null);
+    if (found == null) {
       throw whyItLacks(id, log.of(id.term()));
     }
-    return new ArchiveRestore(archive, log, chunk.terms(), id.seqno(), Long.MAX_VALUE);
+    return along(found.part(), found.chunk().terms(), id.seqno());
   }
 
   private static IOException whyItLacks(TxId id, Archive part) throws IOException {
@@ -89,7 +110,8 @@ public final class ArchiveRestore {
   }
 
   /** A copy of the state at the ID needs no entry, so another chunk's term history will do. */
-  private static Optional<LogChunk> chunkWithTermsOf(TxId id, ArchivedLog log) throws IOException {
+  private static Optional<ArchivedLog.Found> chunkWithTermsOf(TxId id, ArchivedLog log)
+      throws IOException {
     try {
       return log.chunkWith(id);
     } catch (DamagedObjectException e) {
@@ -98,7 +120,11 @@ public final class ArchiveRestore {
         throw e;
       }
       return Optional.of(
-          part.lastReadableChunk().filter(last -> holds(last.terms(), id)).orElseThrow(() -> e));
+          new ArchivedLog.Found(
+              part,
+              part.lastReadableChunk()
+                  .filter(last -> holds(last.terms(), id))
+                  .orElseThrow(() -> e)));
     }
   }
 
@@ -112,13 +138,15 @@ public final class ArchiveRestore {
   /** The same, of the incarnation that the operator has chosen. */
   public static ArchiveRestore to(Archive archive, long incarnation, long millis)
       throws IOException {
-    Archive part = archive.in(incarnation);
     Succession succession = Succession.of(archive);
+    Archive part = succession.lastPartOf(incarnation);
+    var log = new ArchivedLog(part, _ -> {});
     // Read first, as the cluster may still be writing.
     LogReach reach = LogReach.of(part);
     Optional<Archive.Span> last = part.lastSpan();
     if (last.isEmpty()) {
       succession.requireNotLeft(incarnation);
+      requirePastRecovery(log, part, TxId.ZERO);
       String advice =
           succession
               .restoredBy(incarnation)
@@ -132,9 +160,20 @@ public final class ArchiveRestore {
     if (chunk.millis() <= millis) {
       succession.requireNotLeft(incarnation);
       reach.requireEndAt(chunk.end(), "To do without them, restore to " + chunk.end());
+      requirePastRecovery(log, part, chunk.end());
     }
-    var log = new ArchivedLog(archive, _ -> {});
     return new ArchiveRestore(archive, log, chunk.terms(), chunk.end().seqno(), millis);
+  }
+
+  private static void requirePastRecovery(ArchivedLog log, Archive part, TxId end)
+      throws IOException {
+    Epochs.Recovery recovery = log.epochs().thatBegan(part.incarnation()).orElse(null);
+    if (recovery != null && end.term() < recovery.term()) {
+      throw new IOException(
+          ("the cluster was recovered after %s, and the archive has nothing of what it committed"
+                  + " since. Give --to that ID, or an earlier one")
+              .formatted(recovery.cut()));
+    }
   }
 
   private static boolean holds(TermHistory terms, TxId id) {
@@ -161,7 +200,14 @@ public final class ArchiveRestore {
    */
   public void requireLogPastTheTime() throws IOException {
     var end = new TxId(terms.termAt(lastSeqno), lastSeqno);
-    if (latestMillis(log.of(end.term()), lastSeqno) <= lastMillis) {
+    long latest = 0;
+    for (Archive part : log.holdersOf(terms, lastSeqno)) {
+      latest =
+          latest > 0
+              ? latest
+              : latestMillis(part, id -> id.seqno() <= lastSeqno && holds(terms, id));
+    }
+    if (latest <= lastMillis) {
       throw new IOException(
           ("the archive ends at %s, and has nothing that is dated after that time, so commits from"
                   + " before it may be missing. For all that it has, restore to %1$s")
@@ -180,26 +226,21 @@ public final class ArchiveRestore {
     }
   }
 
-  /** That of the last chunk through a sequence number that is whole and has a time, or 0. */
-  private static long latestMillis(Archive part, long seqno) throws IOException {
-    return lastDatedChunk(part, part.lastSpanBefore(seqno + 1)).map(LogChunk::millis).orElse(0L);
-  }
-
-  private static Optional<LogChunk> lastDatedChunk(Archive part, Optional<Archive.Span> from)
-      throws IOException {
-    for (Optional<Archive.Span> span = from;
+  /** That of the last chunk that is whole, has a time and ends at an ID that is wanted, or 0. */
+  static long latestMillis(Archive part, Predicate<TxId> isWanted) throws IOException {
+    for (Optional<Archive.Span> span = part.lastSpan();
         span.isPresent();
         span = part.lastSpanBefore(span.get().last())) {
       try {
         LogChunk chunk = part.get(span.get());
-        if (chunk.millis() > 0) {
-          return Optional.of(chunk);
+        if (chunk.millis() > 0 && isWanted.test(chunk.end())) {
+          return chunk.millis();
         }
       } catch (DamagedObjectException _) {
         // An earlier one may do.
       }
     }
-    return Optional.empty();
+    return 0;
   }
 
   /** Lets it take a copy without the files of the record that the archive has lost. */
@@ -274,7 +315,7 @@ public final class ArchiveRestore {
       Archive part = archive.in(incarnation);
       for (StateCopy.Listed listed : StateCopy.list(part).reversed()) {
         TxId at = listed.position();
-        if (at.seqno() > lastSeqno || !holds(terms, at)) {
+        if (at.seqno() > lastSeqno || !holds(terms, at) || log.isApart(part, terms, at.seqno())) {
           continue;
         }
         try {

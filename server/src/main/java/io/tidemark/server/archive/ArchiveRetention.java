@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * Tells log that the archive has given up on purpose from log that it has lost.
  *
  * @param kept null if all is kept
- * @param clock one that a short jump does not move
+ * @param lasting a clock that a short jump does not move
  */
-record ArchiveRetention(Archive archive, @Nullable Duration kept, InstantSource clock) {
+record ArchiveRetention(
+    Archive archive, @Nullable Duration kept, InstantSource lasting, InstantSource wall) {
   /**
    * The newest copy on this history from before the retention, whichever incarnation made it. The
    * log up to it may be deleted.
@@ -22,10 +23,13 @@ record ArchiveRetention(Archive archive, @Nullable Duration kept, InstantSource 
     if (kept == null) {
       return Optional.empty();
     }
-    long millis = clock.millis() - kept.toMillis();
+    long millis = lasting.millis() - kept.toMillis();
     for (long incarnation : archive.incarnations().reversed()) {
-      for (StateCopy copy : StateCopy.until(archive.in(incarnation), millis).reversed()) {
-        if (terms.termAt(copy.position().seqno()) == copy.position().term()) {
+      Archive part = archive.in(incarnation);
+      for (StateCopy copy : StateCopy.until(part, millis).reversed()) {
+        if (terms.termAt(copy.position().seqno()) == copy.position().term()
+            && (CopyAges.read(part).bornMillis(copy, wall.millis()) <= millis
+                || hasDeletedBefore(part, copy))) {
           return Optional.of(copy);
         }
       }
@@ -35,5 +39,13 @@ record ArchiveRetention(Archive archive, @Nullable Duration kept, InstantSource 
 
   long givenUpThrough(TermHistory terms) throws IOException {
     return edge(terms).map(copy -> copy.position().seqno()).orElse(0L);
+  }
+
+  /** Release 0.3.0 went by dates alone. */
+  private static boolean hasDeletedBefore(Archive part, StateCopy copy) throws IOException {
+    var record =
+        new ArchiveIdentity.Entry(
+            part.incarnation(), ArchiveIdentity.Kind.LOST, Long.toString(copy.position().seqno()));
+    return ArchiveIdentity.read(part).records().contains(record);
   }
 }

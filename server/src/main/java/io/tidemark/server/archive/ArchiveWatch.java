@@ -40,6 +40,7 @@ final class ArchiveWatch {
   private final MetaFile<String> stopNote;
   private volatile Look latest = new Look(null, SILENT, 0);
   private volatile boolean isWaived;
+  private volatile Epochs epochs = Epochs.NONE;
   private volatile Optional<LogPosition> end = Optional.empty();
   private volatile Optional<LogPosition> contradiction = Optional.empty();
 
@@ -108,7 +109,12 @@ final class ArchiveWatch {
     return isWaived;
   }
 
-  /** The last commit that the archive has been seen to hold. */
+  /** The recoveries as of the last look that allowed writing. */
+  Epochs epochs() {
+    return epochs;
+  }
+
+  /** The last commit that the archive has been seen to hold, in its last epoch. */
   Optional<LogPosition> end() {
     return end;
   }
@@ -126,14 +132,17 @@ final class ArchiveWatch {
    * A writer may have stopped between a chunk and its head, so a first look reads the chunk too.
    */
   private ArchiveEvidence heads(TxId checked) throws IOException {
+    Epochs found = access.epochs();
+    Archive part = archive.in(found.lastPartOf(archive.incarnation()));
     Optional<LogPosition> known = end;
     long knownSeqno = known.map(LogPosition::seqno).orElse(0L);
     end =
-        latest.use == Use.WRITES
-            ? ChunkHead.newest(archive, head -> head.end().seqno() > knownSeqno)
+        latest.use == Use.WRITES && found.equals(epochs)
+            ? ChunkHead.newest(part, head -> head.end().seqno() > knownSeqno)
                 .map(ChunkHead::end)
                 .or(() -> known)
-            : archive.end(checked);
+            : part.end(checked);
+    epochs = found;
     return new ArchiveEvidence(
         State.REACHED,
         Stream.concat(contradiction.stream(), end.stream())

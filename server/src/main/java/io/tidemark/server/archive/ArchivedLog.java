@@ -16,13 +16,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one history out of the archive, across the restores in it. A term history names that
- * history: each entry lies with the newest incarnation that began at or before its term.
- * Thread-safe.
+ * Reads one history out of the archive, across the restores and recoveries in it. A term history
+ * names that history: each entry lies with the newest incarnation that began at or before its term,
+ * in one of the parts that its {@link Epochs} name. Thread-safe.
  */
 final class ArchivedLog {
   private static final long CACHED_BYTES = 64 << 20;
@@ -34,6 +35,12 @@ final class ArchivedLog {
     }
   }
 
+  /** The parts, and which of them a recovery began. */
+  private record Layout(List<Long> parts, Epochs epochs) {}
+
+  /** A chunk, and the part that has it. */
+  record Found(Archive part, LogChunk chunk) {}
+
   private final Archive archive;
   private final Consumer<DamagedObjectException> onDamage;
   private final Cache<Place, LogChunk> chunks =
@@ -44,7 +51,7 @@ final class ArchivedLog {
           .expireAfterAccess(Duration.ofMinutes(1))
           .build();
   private final ObjectRanges ranges;
-  private volatile @Nullable List<Long> incarnations;
+  private volatile @Nullable Layout layout;
 
   ArchivedLog(Archive archive, Consumer<DamagedObjectException> onDamage) {
     this.archive = archive;
@@ -56,23 +63,29 @@ final class ArchivedLog {
     return ranges;
   }
 
-  private List<Long> incarnations() throws IOException {
-    List<Long> known = incarnations;
-    return known == null ? listIncarnations() : known;
+  private Layout layout() throws IOException {
+    Layout known = layout;
+    return known == null ? readLayout() : known;
   }
 
-  private List<Long> listIncarnations() throws IOException {
-    List<Long> listed =
+  /** A recovery is recorded before its part has anything, so the records are read last. */
+  private Layout readLayout() throws IOException {
+    List<Long> parts =
         Stream.concat(archive.incarnations().stream(), Stream.of(archive.incarnation()))
             .distinct()
             .toList();
-    incarnations = listed;
-    return listed;
+    var read = new Layout(parts, Epochs.of(ArchiveIdentity.read(archive)));
+    layout = read;
+    return read;
+  }
+
+  Epochs epochs() throws IOException {
+    return layout().epochs;
   }
 
   /** Has them listed again, as a move may have copied one in. */
   void forgetIncarnations() {
-    incarnations = null;
+    layout = null;
   }
 
   private interface Search {
@@ -81,9 +94,9 @@ final class ArchivedLog {
 
   /** An incarnation's objects may have been copied in since they were listed. */
   private List<LogEntry> inAnyIncarnation(Search search) throws IOException {
-    List<Long> known = incarnations();
+    Layout known = layout();
     List<LogEntry> entries = search.run();
-    return entries.isEmpty() && !listIncarnations().equals(known) ? search.run() : entries;
+    return entries.isEmpty() && !readLayout().equals(known) ? search.run() : entries;
   }
 
   /** Where appended rows may lie: with whichever incarnation has met the hole. */
@@ -93,16 +106,32 @@ final class ArchivedLog {
 
   /** The archive at each incarnation, newest first. */
   List<Archive> parts() throws IOException {
-    return incarnations().reversed().stream().map(archive::in).toList();
+    return layout().parts.reversed().stream().map(archive::in).toList();
   }
 
-  /** The part of the archive that holds a term's entries. */
+  /** The part of the archive that was written to in a term. */
   Archive of(long term) throws IOException {
     return archive.in(
-        incarnations().stream()
+        layout().parts.stream()
             .filter(incarnation -> incarnation <= term)
             .max(Comparator.naturalOrder())
             .orElse(0L));
+  }
+
+  /** The parts that may hold a history's entry, or its state there, in the order to try them. */
+  List<Archive> holdersOf(TermHistory terms, long seqno) throws IOException {
+    long incarnation = epochs().incarnationOf(of(terms.termAt(seqno)).incarnation());
+    return epochs().holdersOf(incarnation, terms, seqno, archive.incarnation()).stream()
+        .map(archive::in)
+        .toList();
+  }
+
+  /** Whether a recovery has parted a history from what a part holds at a sequence number. */
+  boolean isApart(Archive part, TermHistory terms, long seqno) throws IOException {
+    long incarnation = epochs().incarnationOf(part.incarnation());
+    return !epochs()
+        .holdersOf(incarnation, terms, seqno, archive.incarnation())
+        .contains(part.incarnation());
   }
 
   /**
@@ -113,7 +142,7 @@ final class ArchivedLog {
     if (terms.isRestoreAt(seqno + 1)) {
       return markAfter(terms, seqno);
     }
-    return inAnyIncarnation(() -> read(of(terms.termAt(seqno + 1)), terms, seqno, maxBytes));
+    return inAnyIncarnation(() -> readFirst(holdersOf(terms, seqno + 1), terms, seqno, maxBytes));
   }
 
   /** The same, but where the log is lacking, entries may have only their appended rows. */
@@ -121,13 +150,16 @@ final class ArchivedLog {
     if (!markAfter(terms, seqno).isEmpty()) {
       return markAfter(terms, seqno);
     }
-    return inAnyIncarnation(() -> readLogOrAppends(terms, seqno, maxBytes));
+    return inAnyIncarnation(
+        () ->
+            readFirst(
+                Iterables.concat(holdersOf(terms, seqno + 1), appends()), terms, seqno, maxBytes));
   }
 
-  private List<LogEntry> readLogOrAppends(TermHistory terms, long seqno, int maxBytes)
-      throws IOException {
+  private List<LogEntry> readFirst(
+      Iterable<Archive> parts, TermHistory terms, long seqno, int maxBytes) throws IOException {
     DamagedObjectException damage = null;
-    for (Archive part : Iterables.concat(List.of(of(terms.termAt(seqno + 1))), appends())) {
+    for (Archive part : parts) {
       try {
         List<LogEntry> entries = read(part, terms, seqno, maxBytes);
         if (!entries.isEmpty()) {
@@ -145,9 +177,14 @@ final class ArchivedLog {
 
   private List<LogEntry> read(Archive part, TermHistory terms, long seqno, int maxBytes)
       throws IOException {
-    long term = terms.termAt(seqno + 1);
-    LogChunk chunk = chunkWith(part, new TxId(term, seqno + 1)).orElse(null);
+    LogChunk chunk = chunkWith(part, seqno + 1, found -> agreeAt(seqno + 1, terms, found));
     return chunk == null ? List.of() : unpack(chunk.entries(), terms, seqno, maxBytes);
+  }
+
+  /** Whether two histories have the same election's entry at a sequence number. */
+  private static boolean agreeAt(long seqno, TermHistory one, TermHistory other) {
+    long term = one.termAt(seqno);
+    return other.termAt(seqno) == term && !one.isOtherElection(term, other.hashOf(term));
   }
 
   /** For one query, whose slices mostly follow one another in a chunk. */
@@ -176,16 +213,17 @@ final class ArchivedLog {
       if (!entries.isEmpty()) {
         return entries;
       }
-      Archive part = of(terms.termAt(seqno + 1));
-      for (Archive.Span span : part.chunksFrom(seqno + 1)) {
-        ChunkOutline outline =
-            span.first() > seqno + 1 ? null : ChunkOutline.of(part, span).orElse(null);
-        if (outline != null) {
-          var chunk = new Outlined(part, span, outline);
-          entries = from(chunk, seqno, through);
-          if (!entries.isEmpty()) {
-            last = chunk;
-            return entries;
+      for (Archive part : holdersOf(terms, seqno + 1)) {
+        for (Archive.Span span : part.chunksFrom(seqno + 1)) {
+          ChunkOutline outline =
+              span.first() > seqno + 1 ? null : ChunkOutline.of(part, span).orElse(null);
+          if (outline != null) {
+            var chunk = new Outlined(part, span, outline);
+            entries = from(chunk, seqno, through);
+            if (!entries.isEmpty()) {
+              last = chunk;
+              return entries;
+            }
           }
         }
       }
@@ -195,7 +233,7 @@ final class ArchivedLog {
     private List<LogEntry> from(Outlined chunk, long seqno, long through) {
       if (seqno + 1 < chunk.span.first()
           || seqno >= chunk.span.last()
-          || chunk.outline.end().terms().termAt(seqno + 1) != terms.termAt(seqno + 1)) {
+          || !agreeAt(seqno + 1, terms, chunk.outline.end().terms())) {
         return List.of();
       }
       try {
@@ -215,11 +253,14 @@ final class ArchivedLog {
 
   private static List<LogEntry> unpack(
       List<LogChunk.Packed> all, TermHistory terms, long seqno, int maxBytes) {
-    long termEnd = terms.firstSeqnoAfter(terms.termAt(seqno + 1)).orElse(Long.MAX_VALUE) - 1;
+    long term = terms.termAt(seqno + 1);
+    long termEnd = terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1;
     List<LogEntry> entries = new ArrayList<>();
     long bytes = 0;
     for (LogChunk.Packed packed : all) {
-      if (packed.firstSeqno() > termEnd || (bytes >= maxBytes && !entries.isEmpty())) {
+      if (packed.firstSeqno() > termEnd
+          || packed.term() > term
+          || (bytes >= maxBytes && !entries.isEmpty())) {
         break;
       }
       if (packed.lastSeqno() > seqno) {
@@ -242,33 +283,49 @@ final class ArchivedLog {
         : List.of();
   }
 
-  /** A chunk in which this ID is a transaction's. */
-  Optional<LogChunk> chunkWith(TxId id) throws IOException {
-    return chunkWith(of(id.term()), id);
+  /** A chunk in which this ID is a transaction's. If two epochs issued it, that is the later's. */
+  Optional<Found> chunkWith(TxId id) throws IOException {
+    for (long number : epochs().partsOf(epochs().incarnationOf(of(id.term()).incarnation()))) {
+      Archive part = archive.in(number);
+      LogChunk chunk = chunkWith(part, id.seqno(), terms -> terms.termAt(id.seqno()) == id.term());
+      if (chunk != null) {
+        return Optional.of(new Found(part, chunk));
+      }
+    }
+    return Optional.empty();
   }
 
-  private Optional<LogChunk> chunkWith(Archive part, TxId id) throws IOException {
-    long seqno = id.seqno();
+  private @Nullable LogChunk chunkWith(Archive part, long seqno, Predicate<TermHistory> isWanted)
+      throws IOException {
     LogChunk chunk = cachedPlace(part, seqno).map(chunks::getIfPresent).orElse(null);
-    return Optional.ofNullable(chunk != null ? chunk : fetch(part, seqno))
-        .filter(found -> found.terms().termAt(seqno) == id.term());
+    return chunk != null && isWanted.test(chunk.terms()) ? chunk : fetch(part, seqno, isWanted);
   }
 
   /** Unless the chunk after a sequence number is at hand, fetches it and the next few at once. */
   void prefetch(TermHistory terms, long seqno, AtOnce atOnce) throws IOException {
-    Archive part = of(terms.termAt(seqno + 1));
-    if (cachedPlace(part, seqno + 1).isEmpty()) {
-      atOnce.forEach(
-          part.chunksFrom(seqno + 1).stream().limit(PREFETCHED).toList(),
-          span -> {
-            try {
-              return Optional.of(part.get(span));
-            } catch (IOException _) {
-              return Optional.<LogChunk>empty(); // It is tried again if it is needed.
-            }
-          },
-          (span, chunk) -> chunk.ifPresent(one -> chunks.put(new Place(part, span), one)));
+    for (Archive part : holdersOf(terms, seqno + 1)) {
+      if (cachedPlace(part, seqno + 1).isPresent()) {
+        return;
+      }
+      List<Archive.Span> next = part.chunksFrom(seqno + 1).stream().limit(PREFETCHED).toList();
+      if (next.stream().anyMatch(span -> span.first() <= seqno + 1)) {
+        prefetch(part, next, atOnce);
+        return;
+      }
     }
+  }
+
+  private void prefetch(Archive part, List<Archive.Span> spans, AtOnce atOnce) throws IOException {
+    atOnce.forEach(
+        spans,
+        span -> {
+          try {
+            return Optional.of(part.get(span));
+          } catch (IOException _) {
+            return Optional.<LogChunk>empty(); // It is tried again if it is needed.
+          }
+        },
+        (span, chunk) -> chunk.ifPresent(one -> chunks.put(new Place(part, span), one)));
   }
 
   /** The entry without its transactions after a sequence number. */
@@ -298,14 +355,18 @@ final class ArchivedLog {
         .findAny();
   }
 
-  private @Nullable LogChunk fetch(Archive part, long seqno) throws IOException {
+  /** Under release 0.3.0, two histories could leave overlapping chunks in one part. */
+  private @Nullable LogChunk fetch(Archive part, long seqno, Predicate<TermHistory> isWanted)
+      throws IOException {
     DamagedObjectException damage = null;
     for (Archive.Span span : part.chunksFrom(seqno)) {
       if (span.first() <= seqno) {
         try {
           LogChunk chunk = part.get(span);
-          chunks.put(new Place(part, span), chunk);
-          return chunk;
+          if (isWanted.test(chunk.terms())) {
+            chunks.put(new Place(part, span), chunk);
+            return chunk;
+          }
         } catch (DamagedObjectException e) {
           onDamage.accept(e);
           damage = e;

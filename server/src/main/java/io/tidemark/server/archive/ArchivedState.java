@@ -55,13 +55,14 @@ public record ArchivedState(Archive archive, LogReader log, LogPosition end) {
 
   /** The first that ends at or after an ID, and leaves no gap after the node's log. */
   private LogChunk soundChunkFrom(TxId id) throws IOException {
-    Archive part = new ArchivedLog(archive, _ -> {}).of(id.term());
-    for (Archive.Span span : part.chunksFrom(id.seqno())) {
-      if (span.first() <= end.seqno() + 1) {
-        try {
-          return part.get(span);
-        } catch (DamagedObjectException _) {
-          // A later chunk's hash covers this one's entries too.
+    for (Archive part : new ArchivedLog(archive, _ -> {}).holdersOf(end.terms(), id.seqno())) {
+      for (Archive.Span span : part.chunksFrom(id.seqno())) {
+        if (span.first() <= end.seqno() + 1) {
+          try {
+            return part.get(span);
+          } catch (DamagedObjectException _) {
+            // A later chunk's hash covers this one's entries too.
+          }
         }
       }
     }

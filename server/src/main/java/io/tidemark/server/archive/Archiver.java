@@ -102,6 +102,7 @@ public final class Archiver {
 
   private final Archive archive;
   private final LogReader log;
+  private final TxId start;
   private final Host host;
   private final long delayNanos;
   private final AtOnce atOnce;
@@ -157,6 +158,19 @@ public final class Archiver {
    */
   public Archiver(
       Archive archive, LogReader log, Host host, TxId through, Duration delay, Executor helpers) {
+    this(archive, log, host, TxId.ZERO, through, delay, helpers);
+  }
+
+  /** The same, for a part that is to hold only the log after {@code start}. */
+  Archiver(
+      Archive archive,
+      LogReader log,
+      Host host,
+      TxId start,
+      TxId through,
+      Duration delay,
+      Executor helpers) {
+    this.start = start;
     this.archive = archive;
     this.log = log;
     this.host = host;
@@ -203,7 +217,7 @@ public final class Archiver {
 
   /** Does what is due, and says whether more may be due at once. */
   public boolean step() throws IOException {
-    if (progress.through().seqno() < log.base().seqno()) {
+    if (progress.through().seqno() < base().seqno()) {
       startOver();
     }
     for (Span span : List.copyOf(suspect)) {
@@ -212,7 +226,7 @@ public final class Archiver {
     }
     long through = progress.through().seqno();
     List<Span> listed = archive.chunksFrom(through);
-    if (through > log.base().seqno() && !holds(listed, through)) {
+    if (through > base().seqno() && !holds(listed, through)) {
       startOver();
       var loss = new IOException("it has lost chunks that it held, and is being filled again");
       host.damaged(loss); // A failure is shown only until the next step succeeds.
@@ -259,8 +273,8 @@ public final class Archiver {
   private void startOver() {
     Progress before = progress;
     doubtedSeqno = Math.max(doubtedSeqno, before.through().seqno());
-    checkedAfter = log.base().seqno();
-    progress = new Progress(log.base(), false, before.writing(), before.millis(), before.bytes());
+    checkedAfter = base().seqno();
+    progress = new Progress(base(), false, before.writing(), before.millis(), before.bytes());
     unreadable.clear();
     waitingSinceNanos = host.nowNanos();
   }
@@ -371,6 +385,26 @@ public final class Archiver {
     advancedNanos = waitingSinceNanos;
   }
 
+  /**
+   * The end of the last chunk through a sequence number that has this node's history, going by the
+   * log's hash. It is never less than what this node's log cannot supply.
+   */
+  long lastSharedThrough(long seqno) throws IOException {
+    long least = Math.min(seqno, base().seqno());
+    for (Optional<Span> span = archive.lastSpanBefore(seqno + 1);
+        span.isPresent() && span.get().last() > least;
+        span = archive.lastSpanBefore(span.get().last())) {
+      try {
+        if (isInOwnLog(archive.get(span.get()).position())) {
+          return span.get().last();
+        }
+      } catch (AheadException | DamagedObjectException _) {
+        // An earlier one may be shared.
+      }
+    }
+    return least;
+  }
+
   /** False while this node has not come that far. */
   private boolean isInOwnLog(LogPosition archived) throws AheadException {
     TxId end = archived.id();
@@ -408,7 +442,8 @@ public final class Archiver {
    */
   private boolean wouldLeaveHole(List<Span> listed) {
     TxId through = progress.through();
-    return through.term() != host.replicaStatus().terms().incarnation().term()
+    return !through.equals(start)
+        && through.term() != host.replicaStatus().terms().incarnation().term()
         && listed.stream().noneMatch(span -> span.first() <= through.seqno())
         && host.nowNanos() - waitingSinceNanos < delayNanos + HOLE_NANOS;
   }
@@ -478,7 +513,7 @@ public final class Archiver {
   }
 
   private boolean isWithinOwnLog(Span span) {
-    return span.first() > log.base().seqno() && span.last() <= committedSeqno();
+    return span.first() > base().seqno() && span.last() <= committedSeqno();
   }
 
   private void stepBackTo(long seqno) {
@@ -496,7 +531,7 @@ public final class Archiver {
       return;
     }
     scrubEnd = scrubbedSeqno == 0 ? progress.through().seqno() : scrubEnd;
-    long from = Math.max(scrubbedSeqno, Math.min(restoreStart, log.base().seqno()));
+    long from = Math.max(scrubbedSeqno, Math.min(restoreStart, base().seqno()));
     Span span =
         archive.chunksFrom(from + 1).stream()
             .filter(listed -> listed.last() <= progress.through().seqno())
@@ -508,7 +543,7 @@ public final class Archiver {
     }
     scrubbedSeqno = span.last();
     long lacking = span.first() - 1;
-    if (lacking > Math.max(from, log.base().seqno()) && lacking > host.givenUpThrough()) {
+    if (lacking > Math.max(from, base().seqno()) && lacking > host.givenUpThrough()) {
       startOver();
       throw new IOException("it has lost a chunk that it held, which is being written again");
     }
@@ -536,18 +571,18 @@ public final class Archiver {
         StateCopy.list(archive).stream()
             .filter(copy -> copy.position().seqno() <= through)
             .toList();
-    long start = copies.isEmpty() ? 0 : copies.getLast().position().seqno();
+    long copied = copies.isEmpty() ? 0 : copies.getLast().position().seqno();
     List<StateCopy.Listed> newest =
-        copies.stream().filter(copy -> copy.position().seqno() == start).toList();
-    long reach = archive.reachAfter(start);
+        copies.stream().filter(copy -> copy.position().seqno() == copied).toList();
+    long reach = archive.reachAfter(copied);
     if (reach < through && stepsBackToHole(reach)) {
       return;
     }
     boolean restorable =
         reach >= through
             && (newest.isEmpty() || StateCopy.anyIsComplete(archive, newest))
-            && (now.restorable() || areWholeBeforeOwnLog(start))
-            && isRotMended(start);
+            && (now.restorable() || areWholeBeforeOwnLog(copied))
+            && isRotMended(copied);
     if (now.restorable() && !restorable) {
       host.damaged(
           new IOException(
@@ -555,7 +590,7 @@ public final class Archiver {
                   .formatted(now.through())));
     }
     progress = new Progress(now.through(), restorable, now.writing(), now.millis(), now.bytes());
-    restoreStart = start;
+    restoreStart = copied;
     checks.incrementAndGet();
     long endNanos = host.nowNanos();
     checkDueNanos = endNanos + Math.max(RECHECK_NANOS, RECHECK_REST * (endNanos - startNanos));
@@ -566,7 +601,7 @@ public final class Archiver {
    */
   private boolean stepsBackToHole(long reach) throws IOException {
     long through = progress.through().seqno();
-    long from = Math.max(Math.max(reach, log.base().seqno()), host.givenUpThrough());
+    long from = Math.max(Math.max(reach, base().seqno()), host.givenUpThrough());
     long before = archive.reachAfter(from, through);
     if (before >= through) {
       return false;
@@ -582,7 +617,7 @@ public final class Archiver {
    * without anybody's knowing yet.
    */
   private boolean areWholeBeforeOwnLog(long afterSeqno) throws IOException {
-    return areWhole(afterSeqno, log.base().seqno(), CHUNKS_AT_ONCE);
+    return areWhole(afterSeqno, base().seqno(), CHUNKS_AT_ONCE);
   }
 
   private boolean isRotMended(long afterSeqno) throws IOException {
@@ -674,5 +709,11 @@ public final class Archiver {
 
   private long committedSeqno() {
     return host.replicaStatus().committed().seqno();
+  }
+
+  /** This node can supply the entries after this one. */
+  private TxId base() {
+    TxId trimmed = log.base();
+    return trimmed.seqno() < start.seqno() ? start : trimmed;
   }
 }

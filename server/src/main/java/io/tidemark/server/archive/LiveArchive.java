@@ -41,6 +41,8 @@ import io.tidemark.store.posting.RetiredRuns;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,6 +102,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   /** A sync whose ID is in the archive, going by the objects' names. */
   private record Sync(TxId archived, CompletableFuture<TxId> answer) {}
 
+  /** What stores into one part of the archive. A recovery begins another. */
+  private record PartJobs(
+      Archiver archiver,
+      ArchivedIndex index,
+      UnbrokenLog unbroken,
+      StateCopier copier,
+      RestoreCheck restoreCheck) {}
+
   private final NodeConfig config;
   private final ArchiveConfig settings;
   private final LogReader log;
@@ -110,21 +120,20 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final ArchiveHealth health;
   private final ArchiveCycle cycle;
   private final ArchivedLog archived;
-  private final ArchivedIndex index;
+
   private final RetiredRuns retiredRuns;
   private final ArchiveRetention retention;
   private final SharedPlace shared;
   private final Calls tokens;
-  private final UnbrokenLog unbroken;
-  private final Archiver archiver;
-  private final StateCopier copier;
-  private final RestoreCheck restoreCheck;
+  private final Engine engine;
+  private final ObjectSignatures checking;
   private final BlockingQueue<Sync> syncs = new LinkedBlockingQueue<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory());
   private final Semaphore wake = new Semaphore(0);
   private final Semaphore wakeSyncs = new Semaphore(0);
   private volatile @Nullable ReplicaService replica;
+  private volatile PartJobs jobs;
 
   LiveArchive(
       NodeConfig config,
@@ -144,37 +153,52 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     archive =
         Archive.open(settings.url(), settings.key(), config)
             .with(new ObjectSignatures(attestor, null, ""));
-    Archive checked =
-        archive.with(
-            new ObjectSignatures(attestor, Signers.beside(config.tls().ca()), archive.root()));
+    checking = new ObjectSignatures(attestor, Signers.beside(config.tls().ca()), "");
+    this.engine = engine;
     Path folder = NewArchive.folderOf(config);
     health = new ArchiveHealth(settings.delay());
     cycle = new ArchiveCycle(archive, settings, new FileDisk(folder), log, this, threads);
     watch = cycle.watch();
-    archiver = cycle.archiver();
+
     archived = new ArchivedLog(archive, this::damaged);
-    index = new ArchivedIndex(archive, archived);
+
     retiredRuns = new RetiredRuns(config.data().resolve(RecordIndexes.FOLDER_NAME));
     InstantSource lasting = () -> lastingTime(engine);
-    retention = new ArchiveRetention(archive, settings.retention(), lasting);
+    retention =
+        new ArchiveRetention(archive, settings.retention(), lasting, InstantSource.system());
     shared = new SharedPlace(archive, config.name(), this);
-    unbroken = new UnbrokenLog(archive, retention, engine, shared, clock, health::damaged);
-    Trees.delete(folder.resolve("state"));
-    copier =
+    try (var leftovers = Files.newDirectoryStream(folder, "state*")) {
+      for (Path scratch : leftovers) {
+        Trees.delete(scratch);
+      }
+    }
+    jobs = jobsOf(cycle.writer());
+    tokens = peers.openCalls(Topic.ARCHIVE, (_, question) -> answer(question));
+  }
+
+  private PartJobs jobsOf(ArchiveCycle.Writer writer) {
+    Archive part = writer.part();
+    var copier =
         new StateCopier(
-            archive,
+            part,
             config.name(),
             engine,
-            folder.resolve("state"),
+            NewArchive.folderOf(config).resolve("state-" + part.incarnation()),
             settings.retention(),
-            archiver::progress,
-            InstantSource.system(),
-            lasting,
+            writer.archiver()::progress,
+            retention.wall(),
+            retention.lasting(),
             AtOnce.withinHeap(threads),
             health::damaged);
-    restoreCheck =
-        new RestoreCheck(checked, archiver, copier, AtOnce.withinHeap(threads), this::damaged);
-    tokens = peers.openCalls(Topic.ARCHIVE, (_, question) -> answer(question));
+    Archive checked =
+        part.with(new ObjectSignatures(checking.attestor(), checking.signers(), part.root()));
+    return new PartJobs(
+        writer.archiver(),
+        new ArchivedIndex(part, archived),
+        new UnbrokenLog(part, retention, engine, shared, clock, health::damaged),
+        copier,
+        new RestoreCheck(
+            checked, writer.archiver(), copier, AtOnce.withinHeap(threads), this::damaged));
   }
 
   @Override
@@ -235,12 +259,16 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     } finally {
       health.asking(false);
       archived.releaseIdle();
+      if (!jobs.archiver.equals(cycle.writer().archiver())) {
+        archived.forgetIncarnations();
+        jobs = jobsOf(cycle.writer());
+      }
     }
   }
 
   private Duration takeState() throws IOException {
     if (cycle.mayWrite()) {
-      copier.step();
+      jobs.copier.step();
     }
     return BUSY_PAUSE;
   }
@@ -248,7 +276,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private Duration takeIndex() throws IOException {
     long start = System.nanoTime();
     if (cycle.mayWrite() && !retiredRuns.waiting().isEmpty()) {
-      index.takeRetired(retiredRuns, replicaStatus().terms(), isWriter(), givenUpThrough());
+      jobs.index.takeRetired(retiredRuns, replicaStatus().terms(), isWriter(), givenUpThrough());
     }
     return IDLE_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
@@ -256,7 +284,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private Duration survey() throws IOException {
     long start = System.nanoTime();
     ReplicaStatus replicaStatus = replicaStatus();
-    return unbroken.survey(
+    return jobs.unbroken.survey(
             replicaStatus.terms(), replicaStatus.leading() ? cycle.archivedSeqno() : 0)
         ? Duration.ZERO
         : BUSY_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
@@ -300,8 +328,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     TxId id = asked.stream().map(Sync::archived).max(Comparator.naturalOrder()).orElseThrow();
     try {
       shared.require();
+      ArchiveIdentity.read(archive).requireNoneDoubtful(archive);
       var _ = mendRevocations(revocations);
-      TxId through = restoreCheck.require(id);
+      TxId through = jobs.restoreCheck.require(id);
       asked.forEach(sync -> sync.answer().complete(through));
     } catch (IOException | RuntimeException e) {
       wake.release();
@@ -362,12 +391,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   @Override
   public long retirableAfter(long seqno, long due) {
-    return Math.min(unbroken.reachAfter(seqno, due), cycle.archivedSeqno());
+    return Math.min(jobs.unbroken.reachAfter(seqno, due), cycle.archivedSeqno());
   }
 
   @Override
   public boolean isWriter() {
-    return archiver.progress().writing() && watch.allows(Use.WRITES);
+    return jobs.archiver.progress().writing() && watch.allows(Use.WRITES);
   }
 
   @Override
@@ -403,15 +432,32 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       if (succession.isEmpty()) {
         throw ArchiveAccess.notThere();
       }
-      succession.takeOver(firstTerm, restored);
+      succession.takeOver(firstTerm, restored, System.currentTimeMillis());
+      wake.release();
+      return "This cluster has taken the archive over. " + tellParent(firstTerm, restored);
     } catch (Succession.ConflictException e) {
       throw TidemarkException.badRequest(ArchiveHealth.reasonOf(e));
     } catch (IOException e) {
       throw TidemarkException.unavailable(
           "cannot take the archive over: " + ArchiveHealth.reasonOf(e));
     }
-    wake.release();
-    return "This cluster has taken the archive over. Any earlier one that uses it stops";
+  }
+
+  /**
+   * Records the take-over in the parent's archive too, if that is elsewhere. Returns the outcome.
+   */
+  private String tellParent(long firstTerm, TxId restored) throws IOException {
+    SeenArchive parent = SeenArchive.ofParent(config.tls().ca()).orElse(null);
+    URI lastKnown = parent == null || parent.mayBeAt(settings.url()) ? null : parent.url();
+    if (lastKnown != null) {
+      Heir heir = Heir.of(config, settings);
+      try {
+        heir.succeed(heir.findParent(lastKnown), firstTerm, restored, System.currentTimeMillis());
+      } catch (IOException e) {
+        return Heir.parentIsNotTold(lastKnown, e);
+      }
+    }
+    return Heir.PARENT_IS_TOLD;
   }
 
   @Override
@@ -422,7 +468,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       return whole;
     }
     archived.forgetChunks();
-    return new ArchiveOnlyLog(whole, archiver);
+    return new ArchiveOnlyLog(whole, jobs.archiver);
   }
 
   @Override
@@ -432,15 +478,15 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     var whole = new WholeLog(log, () -> terms, reader, health::isSilent);
     var origin =
         new RetiredOrigin(
-            terms, whole, archived.slices(terms), index, retention, new MemoryAllowance());
+            terms, whole, archived.slices(terms), jobs.index, retention, new MemoryAllowance());
     return new RetiredReader(application, snapshot, retiredRuns, origin, clock);
   }
 
   @Override
   public CompletableFuture<TxId> sync(TxId through) {
     wake.release();
-    archiver.hurry(through.seqno());
-    return whenArchived(through, archiver.checks(), SYNC_WAIT.dividedBy(SYNC_POLL))
+    jobs.archiver.hurry(through.seqno());
+    return whenArchived(through, jobs.archiver.checks(), SYNC_WAIT.dividedBy(SYNC_POLL))
         .thenCompose(this::whenReadBack);
   }
 
@@ -459,7 +505,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   /** What was found before the question does not count: the archive may have gone since. */
   private CompletableFuture<TxId> whenArchived(TxId id, long looksBefore, long pollsLeft) {
-    if (archiver.checks() > looksBefore
+    if (jobs.archiver.checks() > looksBefore
         && Math.min(cycle.archivedSeqno(), cycle.revocationsSeqno()) >= id.seqno()) {
       return CompletableFuture.completedFuture(id);
     }
@@ -470,7 +516,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
               : notKnownToHold(id, problem()));
     }
     if (pollsLeft % 10 == 0) {
-      archiver.askForCheck();
+      jobs.archiver.askForCheck();
       wake.release();
     }
     Executor later = CompletableFuture.delayedExecutor(SYNC_POLL.toNanos(), TimeUnit.NANOSECONDS);
@@ -480,7 +526,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   @Override
   public Optional<ArchiveStatus> status() {
-    Archiver.Progress progress = archiver.progress();
+    Archiver.Progress progress = jobs.archiver.progress();
     ArchiveStatus.Builder status =
         health
             .describe()
@@ -491,7 +537,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             .setWritingKey(archive.key().writing().id())
             .setWrites(watch.allows(Use.WRITES))
             .setReadOnly(watch.allows(Use.READS))
-            .setAhead(cycle.aheadBy().filter(id -> !replicaStatus().terms().isLost(id)).isPresent())
+            .setAhead(lackedCommit().isPresent())
             .setProblem(problem())
             .setFirstTerm(
                 config.incarnation() == 0 ? 0 : replicaStatus().terms().incarnation().term());
@@ -506,16 +552,26 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       case NONE, TAKEN_OVER -> evidence.detail();
       case WAIVED -> "an administrator has waived the wait for it: " + health.problem();
       case NOT_REACHED -> health.problem();
-      case REACHED -> cycle.aheadBy().map(this::describeAhead).orElseGet(health::problem);
+      case REACHED -> describeAhead().orElseGet(health::problem);
     };
   }
 
-  private String describeAhead(TxId archivedId) {
-    return replicaStatus().terms().isLost(archivedId)
-        ? ("it holds %s, which a recovery gave up, so nothing more is archived there. Run"
-                + " 'tidemark archive move' to another place")
-            .formatted(archivedId)
-        : "the archive is ahead: it holds %s, which this cluster lacks".formatted(archivedId);
+  private Optional<String> describeAhead() {
+    return cycle
+        .missedRecovery()
+        .map(
+            recovery ->
+                "the archive follows the recovery of term %d, which this node lacks"
+                    .formatted(recovery.term()))
+        .or(
+            () ->
+                lackedCommit()
+                    .map("the archive is ahead: it holds %s, which this cluster lacks"::formatted));
+  }
+
+  /** What a recovery gave up does not count: the archive is about to follow that recovery. */
+  private Optional<TxId> lackedCommit() {
+    return cycle.aheadBy().filter(id -> id.term() >= replicaStatus().terms().recoveryTerm());
   }
 
   @Override
@@ -622,7 +678,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   @Override
   public void damaged(IOException damage) {
     if (health.damaged(damage)) {
-      unbroken.doubt();
+      jobs.unbroken.doubt();
     }
   }
 

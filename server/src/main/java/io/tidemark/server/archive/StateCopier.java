@@ -45,6 +45,8 @@ public final class StateCopier {
 
   private static final Duration LONGEST_BETWEEN = Duration.ofDays(1);
 
+  private static final Duration BETWEEN_SIGHTINGS = Duration.ofSeconds(10);
+
   private static final long REREAD_BYTES_PER_MILLI = 1_000;
 
   /** Each copy reads back this much of the files that it shares with the last, or else a share. */
@@ -88,6 +90,8 @@ public final class StateCopier {
   private final Deque<String> unread = new ArrayDeque<>();
   private long rereadMillis;
   private long restMillis;
+  private long sightedMillis;
+  private long sightedSeqno;
 
   /**
    * The retention goes by {@code lasting}, a time that a short jump of the clocks does not move.
@@ -118,6 +122,7 @@ public final class StateCopier {
 
   /** Does what is due, which may take hours. */
   public synchronized void step() throws IOException {
+    noteNewestCopy();
     Archiver.Progress now = progress.get();
     if (unpublished == null && now.writing() && (isDue(now) || findsRot())) {
       isUrgent = !now.restorable() || mustReplace;
@@ -137,6 +142,24 @@ public final class StateCopier {
     }
   }
 
+  /** Every node does this, so that one slow clock cannot make a copy seem old. */
+  private void noteNewestCopy() throws IOException {
+    if (Math.abs(clock.millis() - sightedMillis) >= BETWEEN_SIGHTINGS.toMillis()) {
+      List<StateCopy.Listed> copies = StateCopy.list(archive);
+      if (!copies.isEmpty()) {
+        noteCopyAt(copies.getLast().position().seqno());
+      }
+      sightedMillis = clock.millis();
+    }
+  }
+
+  private void noteCopyAt(long seqno) throws IOException {
+    if (seqno != sightedSeqno) {
+      CopyAges.read(archive).note(seqno, node, clock.millis());
+      sightedSeqno = seqno;
+    }
+  }
+
   private void publish(StateCopy copy, long millis) throws IOException {
     int turns = turnsFor(copy.bytes());
     try {
@@ -145,6 +168,7 @@ public final class StateCopier {
       doubtsRecord = e.getCause() instanceof EngineException;
       throw e;
     }
+    noteCopyAt(copy.position().seqno());
     new StateCopy(copy.position(), node, millis, copy.files(), copy.record()).put(archive);
     mustReplace = false;
     doubtsRecord = false;
@@ -379,9 +403,12 @@ public final class StateCopier {
     if (retention == null) {
       return;
     }
-    for (StateCopy old : StateCopy.until(archive, nowMillis - retention.toMillis()).reversed()) {
-      if (isWhole(old)) {
+    long edgeMillis = nowMillis - retention.toMillis();
+    CopyAges ages = CopyAges.read(archive);
+    for (StateCopy old : StateCopy.until(archive, edgeMillis).reversed()) {
+      if (ages.bornMillis(old, clock.millis()) <= edgeMillis && isWhole(old)) {
         deleteBefore(old.position().seqno());
+        ages.deleteBefore(old.position().seqno());
         deleteSucceeded();
         archive.deleteNeedlessSpares();
         return;
@@ -389,7 +416,7 @@ public final class StateCopier {
     }
   }
 
-  /** All that a parent wrote is older than this incarnation's oldest copy. */
+  /** All that a parent or an earlier epoch wrote is older than this part's oldest copy. */
   private void deleteSucceeded() throws IOException {
     for (long parent : Succession.of(archive).succeeded()) {
       Archive part = archive.in(parent);
@@ -421,7 +448,7 @@ public final class StateCopier {
     for (ArchiveIdentity.Entry lost :
         ArchiveIdentity.read(archive).all(ArchiveIdentity.Kind.LOST)) {
       if (Long.parseLong(lost.value()) < seqno) {
-        archive.store().delete(lost.nameIn(archive));
+        lost.deleteFrom(archive);
       }
     }
     for (StateCopy.Listed copy : copies) {

@@ -10,10 +10,12 @@ import io.tidemark.server.archive.ArchiveIdentity.Kind;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /**
  * The chain of take-overs in an archive, which says which incarnation is the real cluster.
@@ -23,10 +25,12 @@ import java.util.TreeSet;
  */
 public final class Succession {
   /** The restore that began an incarnation, and was then declared to be the real cluster. */
-  private record TakeOver(long incarnation, long firstTerm, TxId restored) {
+  private record TakeOver(
+      long incarnation, long firstTerm, TxId restored, ArchiveIdentity.Entry record) {
     static TakeOver of(ArchiveIdentity.Entry record) {
       String[] parts = record.value().split("-", 2);
-      return new TakeOver(record.incarnation(), Long.parseLong(parts[0]), TxId.parse(parts[1]));
+      return new TakeOver(
+          record.incarnation(), Long.parseLong(parts[0]), TxId.parse(parts[1]), record);
     }
   }
 
@@ -36,15 +40,20 @@ public final class Succession {
   /** The content of a history's record: where the other incarnations ended when it was made. */
   record Registration(int format, List<End> others) {}
 
+  /** The content of a take-over's record: its wall time. Release 0.3.0 stored none. */
+  record Moment(int format, long millis) {}
+
   private static final int FORMAT = 1;
 
   private final Archive archive;
   private final ArchiveIdentity identity;
   private final List<TakeOver> chain;
+  private final Epochs epochs;
 
   Succession(Archive archive, ArchiveIdentity identity) {
     this.archive = archive;
     this.identity = identity;
+    epochs = Epochs.of(identity);
     chain = identity.all(Kind.TAKEOVER).stream().map(TakeOver::of).toList();
   }
 
@@ -58,9 +67,24 @@ public final class Succession {
     return identity.records().isEmpty() && !KeyClaim.holds(archive);
   }
 
-  /** The highest term that any incarnation has archived, or has taken the archive over with. */
+  /** The highest term that any incarnation has archived, taken over with, or been recovered in. */
   public long highestTerm() throws IOException {
-    return chain.stream().mapToLong(TakeOver::firstTerm).reduce(archive.highestTerm(), Math::max);
+    return chain.stream().mapToLong(TakeOver::firstTerm).reduce(highestTermInUse(), Math::max);
+  }
+
+  /** The same, without the own incarnation's restores that never ran, and so may be redone. */
+  public long highestTermInUse() throws IOException {
+    return LongStream.concat(
+            inForce().stream().mapToLong(TakeOver::firstTerm),
+            epochs.recoveries().stream().mapToLong(Epochs.Recovery::term))
+        .reduce(archive.highestTerm(), Math::max);
+  }
+
+  private List<TakeOver> inForce() throws IOException {
+    long own = archive.incarnation();
+    return identity.historyOf(own).isPresent() || !archive.chunksFrom(0).isEmpty()
+        ? chain
+        : chain.stream().filter(each -> each.incarnation != own).toList();
   }
 
   /**
@@ -70,13 +94,18 @@ public final class Succession {
    * @param firstTerm the term of the restore's mark
    * @param restored the last ID that the restore kept
    */
-  public void takeOver(long firstTerm, TxId restored) throws IOException {
+  public void takeOver(long firstTerm, TxId restored, long wallMillis) throws IOException {
     if (isRecorded(firstTerm)) {
       return;
     }
     requireMayTakeOver();
+    if (takeOverBy(archive.incarnation()).filter(own -> own.firstTerm > firstTerm).isPresent()) {
+      throw new ConflictException(
+          "a later restore into this cluster's folder has taken the archive over");
+    }
     KeyClaim.make(archive);
-    ArchiveIdentity.add(archive, Kind.TAKEOVER, firstTerm + "-" + restored, new byte[0]);
+    byte[] content = Json.write(new Moment(FORMAT, wallMillis)).array();
+    ArchiveIdentity.add(archive, Kind.TAKEOVER, firstTerm + "-" + restored, content);
   }
 
   /**
@@ -93,7 +122,8 @@ public final class Succession {
       requireNotLeft(other);
       long tookOver = takeOverBy(other).map(TakeOver::firstTerm).orElse(0L);
       if (tookOver >= own
-          || (other != own && Math.max(other, archive.in(other).lastTerm()) >= own)) {
+          || (other != own
+              && Math.max(epochs.lastPartOf(other), lastPartOf(other).lastTerm()) >= own)) {
         throw new ConflictException(
             ("incarnation %d was restored after this cluster's 'tidemark init', and has used the"
                     + " archive. To replace it, restore into a new folder from 'tidemark init --from'")
@@ -126,7 +156,7 @@ public final class Succession {
   /** Names the history that writes as the archive's own incarnation. */
   void register(HistoryId history) throws IOException {
     KeyClaim.make(archive);
-    var others = new TreeSet<>(archive.incarnations());
+    SortedSet<Long> others = writers();
     others.remove(archive.incarnation());
     byte[] content = Json.write(new Registration(FORMAT, endsOf(others))).array();
     ArchiveIdentity.add(archive, Kind.HISTORY, history.hex(), content);
@@ -137,11 +167,26 @@ public final class Succession {
     return takeOverBy(archive.incarnation()).filter(own -> own.firstTerm == firstTerm).isPresent();
   }
 
-  /** The incarnations that the archive's own has succeeded, and whose objects it may delete. */
+  /** The parts that the archive's own has succeeded, and whose objects its writer may delete. */
   List<Long> succeeded() throws IOException {
-    return takeOverBy(archive.incarnation()).isEmpty()
-        ? List.of()
-        : archive.incarnations().stream().filter(other -> other < archive.incarnation()).toList();
+    long own = epochs.incarnationOf(archive.incarnation());
+    return archive.incarnations().stream()
+        .filter(part -> part < archive.incarnation())
+        .filter(part -> takeOverBy(own).isPresent() || epochs.incarnationOf(part) == own)
+        .toList();
+  }
+
+  /** Whether the restore with this first term took the archive over, and has since been redone. */
+  boolean wasRedone(long firstTerm) {
+    return !isRecorded(firstTerm)
+        && chain.stream()
+            .anyMatch(
+                each -> each.incarnation == archive.incarnation() && each.firstTerm == firstTerm);
+  }
+
+  /** The archive at the part in which an incarnation's history goes on. */
+  Archive lastPartOf(long incarnation) {
+    return archive.in(epochs.lastPartOf(incarnation));
   }
 
   /** Describes the cluster that has taken over from the archive's own incarnation, if one has. */
@@ -168,6 +213,23 @@ public final class Succession {
     }
   }
 
+  /** Where the archive's own incarnation must look for its parent's archive, if not here. */
+  Optional<URI> parentsNextPlace() throws IOException {
+    if (isEmpty()) {
+      throw new IOException("it has nothing of this cluster");
+    }
+    for (ArchiveIdentity.Entry left : identity.all(Kind.LEFT).reversed()) {
+      if (left.incarnation() < archive.incarnation()) {
+        Bytes url =
+            contentOf(left)
+                .orElseThrow(
+                    () -> new IOException("it has moved, and the note of where to is damaged"));
+        return Optional.of(URI.create(url.asUtf8()));
+      }
+    }
+    return Optional.empty();
+  }
+
   /** What the archive records rules the request out, so asking again will not help. */
   static final class ConflictException extends IOException {
     private static final long serialVersionUID = 1;
@@ -186,10 +248,10 @@ public final class Succession {
     if (identity.isArriving()) {
       throw unfinishedMove();
     }
+    identity.requireNoneDoubtful(archive);
     var rivals = new TreeSet<Long>();
     for (long incarnation : incarnations().reversed()) {
-      // An incarnation's number is the time of init, which may be long before its restore.
-      if (incarnation <= millis && firstTermOf(incarnation).filter(t -> t <= millis).isPresent()) {
+      if (hadTheArchiveBy(incarnation, millis)) {
         rivals.add(incarnation);
         if (takeOverBy(incarnation).isPresent()) {
           break;
@@ -215,11 +277,11 @@ public final class Succession {
     if (named.size() == 1 && hasBeenAloneSince(named.getFirst(), rivals)) {
       return named.getFirst().incarnation();
     }
-    LogChunk newest = archive.in(rivals.last()).lastReadableChunk().orElse(null);
+    LogChunk newest = lastPartOf(rivals.last()).lastReadableChunk().orElse(null);
     boolean newestHasAll = named.size() < 2;
     List<String> choices = new ArrayList<>();
     for (long rival : rivals) {
-      Archive part = archive.in(rival);
+      Archive part = lastPartOf(rival);
       TxId end = part.lastReadableChunk().map(LogChunk::end).orElse(TxId.ZERO);
       TxId vouched = LogReach.of(part).vouched();
       for (TxId id : List.of(end, vouched)) {
@@ -258,33 +320,79 @@ public final class Succession {
   private List<End> endsOf(SortedSet<Long> incarnations) throws IOException {
     List<End> ends = new ArrayList<>();
     for (long each : incarnations) {
-      ends.add(new End(each, archive.in(each).lastSpan().map(Archive.Span::last).orElse(0L)));
+      ends.add(new End(each, lastPartOf(each).lastSpan().map(Archive.Span::last).orElse(0L)));
     }
     return ends;
   }
 
-  /**
-   * The millisecond of an incarnation's restore. Empty if it has neither taken over nor any log.
-   */
-  private Optional<Long> firstTermOf(long incarnation) throws IOException {
-    Optional<TakeOver> recorded = takeOverBy(incarnation);
-    if (recorded.isPresent()) {
-      return recorded.map(TakeOver::firstTerm);
+  /** A restored cluster is a rehearsal until its take-over, however long before that it ran. */
+  private boolean hadTheArchiveBy(long incarnation, long millis) throws IOException {
+    TakeOver recorded = takeOverBy(incarnation).orElse(null);
+    if (recorded == null) {
+      // Its terms began at the millisecond of its restore, which may be long after its init.
+      Archive part = lastPartOf(incarnation);
+      long term = part.incarnation() == incarnation ? part.lastTerm() : incarnation;
+      boolean hasWritten =
+          part.incarnation() != incarnation || term > 0 || part.lastSpan().isPresent();
+      return hasWritten && Math.max(incarnation, term) <= millis;
     }
-    // Its later terms differ from the first only by a few.
-    Archive part = archive.in(incarnation);
-    long term = part.lastTerm();
-    return term > 0 || part.lastSpan().isPresent() ? Optional.of(term) : Optional.empty();
+    if (millis == Long.MAX_VALUE) {
+      return true;
+    }
+    Optional<Bytes> content = contentOf(recorded.record);
+    if (content.isPresent()) {
+      Moment moment = Json.read(content.get(), Moment.class);
+      Archive.requireFormat(moment.format(), FORMAT);
+      return Math.max(moment.millis(), recorded.firstTerm) <= millis;
+    }
+    if (recorded.firstTerm <= millis) {
+      requireSurelyBefore(recorded, millis);
+    }
+    return recorded.firstTerm <= millis;
   }
 
-  private SortedSet<Long> incarnations() throws IOException {
-    var all = new TreeSet<>(archive.incarnations());
-    chain.forEach(each -> all.add(each.incarnation));
+  /**
+   * A take-over of unknown time came before its cluster's first copy of the state, and at most a
+   * moment before its parent's last commit. That matters only if the parent ran on after the
+   * restore.
+   */
+  private void requireSurelyBefore(TakeOver undated, long millis) throws IOException {
+    SortedSet<Long> earlier = writers().headSet(undated.incarnation);
+    if (earlier.isEmpty()) {
+      return;
+    }
+    long parentsLast = ArchiveRestore.latestMillis(lastPartOf(earlier.last()), _ -> true);
+    Archive own = archive.in(undated.incarnation);
+    if (parentsLast > undated.firstTerm
+        && (parentsLast > millis
+            || StateCopy.until(own, millis).stream()
+                .noneMatch(copy -> copy.millis() >= parentsLast))) {
+      throw new IOException(
+          ("the archive does not say whether incarnation %d had taken it over from incarnation %d by"
+                  + " then, and both were running. Give --incarnation the number that you mean")
+              .formatted(undated.incarnation, earlier.last()));
+    }
+  }
+
+  /** The incarnations that have a part here. */
+  private SortedSet<Long> writers() throws IOException {
+    var all = new TreeSet<Long>();
+    archive.incarnations().forEach(part -> all.add(epochs.incarnationOf(part)));
+    epochs.recoveries().forEach(recovery -> all.add(recovery.incarnation()));
     return all;
   }
 
+  private SortedSet<Long> incarnations() throws IOException {
+    SortedSet<Long> all = writers();
+    inForce().forEach(each -> all.add(each.incarnation));
+    return all;
+  }
+
+  /** Of a restore that was redone, the last counts. */
   private Optional<TakeOver> takeOverBy(long incarnation) {
-    return chain.stream().filter(each -> each.incarnation == incarnation).findFirst();
+    return chain.stream()
+        .filter(each -> each.incarnation == incarnation)
+        .max(Comparator.comparingLong(TakeOver::firstTerm));
   }
 
   private Optional<Bytes> contentOf(ArchiveIdentity.Entry record) throws IOException {

@@ -146,9 +146,11 @@ final class UnbrokenLog {
 
   /** A cluster that is no successor was restored with {@code --without-retired}, or had none. */
   private long givenUpOnRecord(TermHistory terms) throws IOException {
+    ArchiveIdentity identity = ArchiveIdentity.read(archive);
+    long incarnation = Epochs.of(identity).incarnationOf(archive.incarnation());
     return Math.max(
-        ArchiveIdentity.read(archive).givenUpThrough(),
-        archive.incarnation() == 0 ? terms.incarnation().seqno() : 0);
+        identity.givenUpThrough(incarnation, terms),
+        incarnation == 0 ? terms.incarnation().seqno() : 0);
   }
 
   /** What was read may have vanished since. */
@@ -167,10 +169,10 @@ final class UnbrokenLog {
   /** How far the names go on within one term, as the log is stored term by term. */
   private long listedAfter(TermHistory terms, long seqno, long enough) throws IOException {
     long term = terms.termAt(seqno + 1);
-    long next =
-        ArchivedLog.markAfter(terms, seqno).isEmpty()
-            ? log.of(term).reachAfter(seqno, enough)
-            : seqno + 1;
+    long next = ArchivedLog.markAfter(terms, seqno).isEmpty() ? seqno : seqno + 1;
+    for (Archive part : next > seqno ? List.<Archive>of() : log.holdersOf(terms, seqno + 1)) {
+      next = Math.max(next, part.reachAfter(seqno, enough));
+    }
     for (Archive part : next > seqno ? List.<Archive>of() : log.appends()) {
       next = Math.max(next, part.reachAfter(seqno, enough));
     }

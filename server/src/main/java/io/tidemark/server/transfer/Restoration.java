@@ -68,15 +68,20 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
    *
    * @param revoked rows of the table of revocations
    * @param forkedTerm the last term in which the old history was seen to have forked, or 0
+   * @param highestTerm the highest term that any cluster of this ID is known to have had, or 0
    */
-  public record Hindsight(Map<Bytes, Bytes> revoked, long forkedTerm) {
-    public static final Hindsight NONE = new Hindsight(Map.of(), 0);
+  public record Hindsight(Map<Bytes, Bytes> revoked, long forkedTerm, long highestTerm) {
+    public static final Hindsight NONE = new Hindsight(Map.of(), 0, 0);
+
+    /** The value of a revocation that a restore has taken from the cluster's folder. */
+    public static final Bytes BY_RESTORE = Bytes.utf8("init");
 
     /** All that either of the two knows. */
     public Hindsight plus(Hindsight more) {
       var all = new TreeMap<>(revoked);
       all.putAll(more.revoked);
-      return new Hindsight(all, Math.max(forkedTerm, more.forkedTerm));
+      return new Hindsight(
+          all, Math.max(forkedTerm, more.forkedTerm), Math.max(highestTerm, more.highestTerm));
     }
   }
 
@@ -89,7 +94,10 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
       Restore backup, NodeConfig config, Hindsight since, boolean withoutRetired)
       throws IOException {
     requireOnePast(backup, config);
-    long term = firstTerm(config, backup.cluster(), backup.version().term());
+    if (backup.cluster().equals(config.cluster())) {
+      requireSuccessor(config, backup.version().term());
+    }
+    long term = firstTerm(config, Math.max(backup.version().term(), since.highestTerm()));
     Loader loader =
         engine -> {
           // Without the terms no old ID can be vouched for, so the rows become the mark's.
@@ -254,11 +262,8 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
    * above all terms of an earlier cluster, unless it held an election every millisecond. A clock
    * that is behind gives way to the time of {@code init}.
    */
-  public static long firstTerm(NodeConfig config, String oldCluster, long highestOldTerm)
-      throws IOException {
-    if (oldCluster.equals(config.cluster())) {
-      requireSuccessor(config, highestOldTerm);
-    }
+  public static long firstTerm(NodeConfig config, long highestOldTerm) throws IOException {
+
     Instant made =
         CertificateAuthority.issuedAt(Pem.readCertificates(config.tls().ca()).getFirst());
     return Longs.max(

@@ -100,6 +100,28 @@ class AbandonedRestoreTest {
     assertThat(reachedBy(ArchiveRestore.to(archive, Long.MAX_VALUE))).isEqualTo(last);
   }
 
+  @Test
+  void aTimeBeforeALateTakeOverCountsInTheParent() throws IOException {
+    ArchivedCluster rehearsal = restoredTo(early);
+    TxId real = commit(old);
+    long beforeTakeOver = now;
+    commit(old);
+    rehearsal.millis = now;
+    rehearsal.takeOver();
+    TxId first = commit(rehearsal);
+    long afterTakeOver = now;
+    commit(rehearsal);
+
+    assertThat(reachedBy(ArchiveRestore.to(archive, beforeTakeOver))).isEqualTo(real);
+    assertThat(reachedBy(ArchiveRestore.to(archive, afterTakeOver))).isEqualTo(first);
+
+    // Release 0.3.0 left the record empty.
+    archive.put(store.names("-takeover-").getFirst(), new byte[0]);
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, beforeTakeOver))
+        .hasMessageContaining("--incarnation");
+    assertThat(reachedBy(ArchiveRestore.to(archive, afterTakeOver))).isEqualTo(first);
+  }
+
   /** But for the take-over, the archive holds the same as in the test above. */
   @Test
   void aRehearsalThatWroteLastIsNotRestored() throws IOException {

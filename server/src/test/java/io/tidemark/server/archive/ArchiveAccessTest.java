@@ -22,11 +22,14 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Who may write to an archive, and what the replica is told of it. */
 class ArchiveAccessTest {
@@ -100,7 +103,7 @@ class ArchiveAccessTest {
     assertThat(use(archive, FOUNDED)).isEqualTo(Use.WRITES);
     assertThat(store.objects).isEqualTo(before);
 
-    Succession.of(successors).takeOver(RESTORED_AT, CUT);
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
 
     assertThat(use(successors, RESTORED)).isEqualTo(Use.WRITES);
     assertThat(use(archive, FOUNDED)).isEqualTo(Use.STOPS);
@@ -108,6 +111,80 @@ class ArchiveAccessTest {
     assertThat(use(successors, fromACopyOfTheFolder)).isEqualTo(Use.READS);
     var fromACopyOfTheDisk = new Self(history('0'), RESTORED_AT, false, true, false);
     assertThat(use(successors, fromACopyOfTheDisk)).isEqualTo(Use.STOPS);
+  }
+
+  @Test
+  void aTakeOverCanBeRedoneUntilItsClusterRunsAndTheFirstRestoreThenStops() throws IOException {
+    found();
+    TxId end = archived(cluster());
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
+
+    ArchiveRestore.to(successors, Long.MAX_VALUE).requireEndAtOrAfter(end);
+    assertThat(Succession.of(successors).highestTermInUse()).isEqualTo(end.term());
+    Succession.of(successors).takeOver(RESTORED_AT + 1, CUT, RESTORED_AT + 1);
+
+    var redone = new Self(history('c'), RESTORED_AT + 1, false, true, false);
+    assertThat(use(successors, RESTORED)).isEqualTo(Use.STOPS);
+    assertThat(use(successors, redone)).isEqualTo(Use.WRITES);
+    assertThatThrownBy(() -> Succession.of(successors).takeOver(RESTORED_AT + 2, CUT, 0))
+        .hasMessageContaining("has used the archive");
+  }
+
+  @Test
+  void aTakeOverIntoANewPlaceFollowsTheParentsMoveAndStopsTheParent() throws IOException {
+    found();
+    Map<URI, FaultyStore> stores = new HashMap<>(Map.of(URI.create("s3://second"), store));
+    var heir =
+        new Heir(
+            url ->
+                new Archive(
+                    stores.computeIfAbsent(url, _ -> new FaultyStore(random)),
+                    archive.key(),
+                    "c",
+                    successors.incarnation()),
+            URI.create("s3://new"));
+    URI first = URI.create("s3://first");
+    assertThatThrownBy(() -> heir.findParent(first)).hasMessageContaining("has nothing");
+    Succession.of(heir.places().open(first).in(0)).leaveFor(URI.create("s3://second"));
+
+    heir.succeed(heir.findParent(first), RESTORED_AT, CUT, RESTORED_AT);
+
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.STOPS);
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContaining("moved to s3://new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "000000000000001-takeover-1-1.1",
+        "000000000000000-history-00000000000000000000000000000000",
+        "000000000000000-left-0000000000000000000000000000000000000000000000000000000000000000",
+        "000000000000000-recovery-9000-1.1-1",
+        "000000000000000-lost-9000"
+      })
+  void aFileThatWasMadeWithoutTheKeyStopsNoNodeAndARestoreNamesIt(String name) throws IOException {
+    found();
+    var records = ArchiveIdentity.read(archive).records();
+    store.objects.put("c/identity/" + name, new byte[0]);
+
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.WRITES);
+    assertThat(ArchiveIdentity.read(archive).records()).isEqualTo(records);
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE)).hasMessageContaining(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTakeOverWhoseRecordIsDamagedStillStopsTheParent(boolean hasProof) throws IOException {
+    found();
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
+    if (!hasProof) {
+      assertThat(use(successors, RESTORED)).isEqualTo(Use.WRITES);
+      store.names("-proof-").forEach(store.objects::remove);
+    }
+    store.names("-takeover-").forEach(store::damage);
+
+    assertThat(use(archive, FOUNDED)).isEqualTo(Use.STOPS);
   }
 
   @Test
@@ -194,7 +271,7 @@ class ArchiveAccessTest {
   @Test
   void neitherAnOutageNorAWaiverLiftsATakeOver() throws IOException {
     found();
-    Succession.of(successors).takeOver(RESTORED_AT, CUT);
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
     ArchiveWatch watch = watch(archive);
     watch.look(FOUNDED, TxId.ZERO);
 
@@ -206,7 +283,7 @@ class ArchiveAccessTest {
   @Test
   void aTakeOverOutlastsARestartWithoutTheArchiveUntilItIsUndone() throws IOException {
     found();
-    Succession.of(successors).takeOver(RESTORED_AT, CUT);
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
     watch(archive).look(FOUNDED, TxId.ZERO);
 
     ArchiveWatch restarted = watch(archive);

@@ -17,7 +17,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +49,7 @@ class ArchiveMoveTest {
     Bytes bank = Bytes.utf8("bank");
     source.putRevocation(bank, bank);
 
-    moveTo(target, _ -> false).from(source, NEW_URL, this::addChunkAndCopy);
+    moveTo(target).from(source, NEW_URL, this::addChunkAndCopy);
 
     assertThat(restoredFrom(target).position()).isEqualTo(cluster.committed.position());
     assertThat(newStore.names("/log/")).isEqualTo(oldStore.names("/log/"));
@@ -66,7 +65,7 @@ class ArchiveMoveTest {
       assertThatThrownBy(() -> restoredFrom(target)).isInstanceOf(IOException.class);
       newStore.faults = 0.03;
       try {
-        moveTo(target, _ -> false).from(source, NEW_URL, () -> {});
+        moveTo(target).from(source, NEW_URL, () -> {});
       } catch (IOException e) {
         assertThat(e).hasMessage("it is down");
         failures++;
@@ -82,22 +81,24 @@ class ArchiveMoveTest {
   }
 
   @Test
-  void commitsThatARecoveryGaveUpStayBehind() throws IOException {
+  void theNewPlaceFollowsTheHistoryThatARecoveryKept() throws IOException {
     TxId kept = cluster.committed.position();
     addChunkAndCopy();
     addChunkAndCopy();
 
-    moveTo(target, id -> id.compareTo(kept) > 0).from(source, NEW_URL, () -> {});
+    recoverAfter(kept);
+    moveTo(target).from(source, NEW_URL, () -> {});
 
-    assertThat(restoredFrom(target).position()).isEqualTo(kept);
-    assertThat(target.end(TxId.ZERO)).map(LogPosition::id).contains(kept);
+    assertThat(restoredFrom(target).position()).isEqualTo(cluster.committed.position());
+    var lost = new TxId(kept.term(), kept.seqno() + 1);
+    assertThatThrownBy(() -> ArchiveRestore.to(target, lost)).hasMessageContaining("given up");
   }
 
   @Test
   void aDamagedObjectIsNamedAndLeftOut() throws IOException {
     String chunk = oldStore.names("/log/").get(1);
     oldStore.damage(chunk);
-    ArchiveMove move = moveTo(target, _ -> false);
+    ArchiveMove move = moveTo(target);
 
     move.from(source, NEW_URL, () -> {});
 
@@ -107,10 +108,10 @@ class ArchiveMoveTest {
 
   @Test
   void aDamagedObjectOfTheNewPlaceIsReplaced() throws IOException {
-    moveTo(target, _ -> false).from(source, NEW_URL, () -> {});
+    moveTo(target).from(source, NEW_URL, () -> {});
     String chunk = newStore.names("/log/").get(1);
     newStore.damage(chunk);
-    ArchiveMove again = moveTo(target, _ -> false);
+    ArchiveMove again = moveTo(target);
 
     again.from(source, NEW_URL, () -> {});
 
@@ -128,7 +129,8 @@ class ArchiveMoveTest {
       source.put(name, new byte[] {1});
     }
 
-    moveTo(target, id -> id.compareTo(kept) > 0).from(source, NEW_URL, () -> {});
+    recoverAfter(kept);
+    moveTo(target).from(source, NEW_URL, () -> {});
 
     assertThat(newStore.objects.keySet()).containsAll(names);
   }
@@ -139,19 +141,19 @@ class ArchiveMoveTest {
     long now = cluster.millis;
     LogPosition start = Restoration.resume(engine, cluster.terms(), now, Map.of());
     cluster = new ArchivedCluster(target.in(now), engine, start, null, random, scratch);
-    moveTo(target.in(now), _ -> false).from(source.in(now), NEW_URL, () -> {});
+    moveTo(target.in(now)).from(source.in(now), NEW_URL, () -> {});
     newStore.names(source.root()).forEach(newStore.objects::remove);
     var check = new LeftBehind(target.in(now));
 
     assertThatThrownBy(check::requireNothing).hasMessageContaining("objects of incarnation 0");
 
-    moveTo(target.in(now), _ -> false).from(source.in(now), NEW_URL, () -> {});
+    moveTo(target.in(now)).from(source.in(now), NEW_URL, () -> {});
     check.requireNothing();
   }
 
   @Test
   void aMoveToTheSamePlaceUnderAnotherUrlDoesNotCloseIt() throws IOException {
-    moveTo(source, _ -> false).from(source, NEW_URL, () -> {});
+    moveTo(source).from(source, NEW_URL, () -> {});
 
     assertThat(restoredFrom(source).position()).isEqualTo(cluster.committed.position());
   }
@@ -164,9 +166,9 @@ class ArchiveMoveTest {
     LogPosition start = Restoration.resume(engine, cluster.terms(), now, Map.of());
     cluster = new ArchivedCluster(target.in(now), engine, start, null, random, scratch);
 
-    assertThatThrownBy(() -> moveTo(source.in(now), _ -> false).begin(1))
+    assertThatThrownBy(() -> moveTo(source.in(now)).begin(1))
         .hasMessageContaining("another history's archive");
-    moveTo(target.in(now), _ -> false).from(source.in(now), NEW_URL, () -> {});
+    moveTo(target.in(now)).from(source.in(now), NEW_URL, () -> {});
     addChunkAndCopy();
 
     assertThat(oldStore.objects).isEqualTo(before);
@@ -176,7 +178,7 @@ class ArchiveMoveTest {
 
   @Test
   void aPlaceThatWasGivenUpAsLostNamesTheNewOneToARestore() throws IOException {
-    ArchiveMove move = moveTo(target, _ -> false);
+    ArchiveMove move = moveTo(target);
 
     move.begin(cluster.committed.position().seqno());
     move.abandon(source, NEW_URL);
@@ -188,18 +190,23 @@ class ArchiveMoveTest {
   void anEmptyMountIsNotCopiedAsIfItWereTheArchive() {
     oldStore.objects.clear();
 
-    assertThatThrownBy(() -> moveTo(target, _ -> false).from(source, NEW_URL, () -> {}))
+    assertThatThrownBy(() -> moveTo(target).from(source, NEW_URL, () -> {}))
         .hasMessageContaining("has no archive");
     assertThat(newStore.objects).isEmpty();
   }
 
-  private ArchiveMove moveTo(Archive place, Predicate<TxId> hasGivenUp) {
+  private ArchiveMove moveTo(Archive place) {
     TermHistory terms = cluster.terms();
     Ancestry ancestry = Ancestry.of(terms, "c");
     TxId restored = ancestry.parent().map(Ancestry.Ancestor::cutAt).orElse(TxId.ZERO);
-    var described =
-        new ArchiveMove.Cluster(ancestry.id(), terms.incarnation().term(), restored, hasGivenUp);
+    var described = new ArchiveMove.Cluster(ancestry.id(), terms.incarnation().term(), restored);
     return new ArchiveMove(place, described, IN_TURN, _ -> {});
+  }
+
+  private void recoverAfter(TxId kept) throws IOException {
+    cluster = cluster.branchAt(kept.seqno(), source);
+    cluster.recover();
+    cluster.settle();
   }
 
   private void addChunkAndCopy() throws IOException {

@@ -179,6 +179,62 @@ class ArchiveRetentionTest {
   }
 
   @Test
+  void theRestoreOfAnOldStateDoesNotShortenTheParentsRetention() throws IOException {
+    commitUntilThereAreCopies(1);
+    ArchivedCluster parent = cluster;
+    ArchivedCluster next = restored(parent);
+    commitFor(RETENTION.multipliedBy(2));
+    next.lagMillis = parent.millis - next.millis;
+    cluster = next;
+    next.takeOver();
+    commitFor(Duration.ofSeconds(1));
+
+    advanceTime();
+    commitFor(RETENTION.dividedBy(2));
+
+    cluster = parent;
+    assertRestores(parent.committed.position());
+    cluster = next;
+    commitFor(RETENTION.multipliedBy(2));
+    assertThat(archive.incarnations()).containsExactly(next.archive.incarnation());
+  }
+
+  @Test
+  void whatASlowClockDatedAndArchivedIsKeptForTheWholeRetention() throws IOException {
+    cluster.lagMillis = RETENTION.multipliedBy(3).toMillis();
+    cluster.nodes.getFirst().slowMillis = cluster.lagMillis;
+    commitUntilThereAreCopies(1);
+    TxId misdated = cluster.committed.position();
+    commitUntilThereAreCopies(2);
+    commitFor(Duration.ofSeconds(1));
+
+    cluster.nodes.getFirst().slowMillis = 0;
+    advanceTime();
+    commitUntilThereAreCopies(3);
+
+    assertRestores(misdated);
+    assertThat(cluster.retention().edge(cluster.terms())).isEmpty();
+  }
+
+  @Test
+  void whatAParentGaveUpAfterTheRestoredPointExcusesNothingInItsSuccessor() throws IOException {
+    commitUntilThereAreCopies(1);
+    long kept = cluster.committed.position().seqno();
+    ArchivedCluster next = restored(cluster);
+    next.takeOver();
+    ArchiveIdentity.giveUpThrough(archive, kept + 1000);
+
+    assertThat(
+            ArchiveIdentity.read(archive).givenUpThrough(next.archive.incarnation(), next.terms()))
+        .isEqualTo(kept);
+  }
+
+  private void advanceTime() {
+    cluster.millis += cluster.lagMillis;
+    cluster.lagMillis = 0;
+  }
+
+  @Test
   void withoutATakeOverNothingOfARunningParentIsDeleted() throws IOException {
     commitUntilThereAreCopies(1);
     TxId early = cluster.committed.position();

@@ -7,6 +7,8 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.consensus.rejoin.RecoveryOrder;
+import io.tidemark.log.Ancestry;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogOptions;
@@ -16,6 +18,8 @@ import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.replica.Batches;
 import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.status.WallLease;
+import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
@@ -25,6 +29,7 @@ import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -67,10 +72,15 @@ final class ArchivedCluster {
   /** The part of {@link #millis} that is a short jump of all clocks. */
   long jumpMillis;
 
+  /** How far the ledger's time, which is {@link #millis}, is behind the true time. */
+  long lagMillis;
+
   private final Random random;
   private final Path scratch;
   private final List<LogEntry> entries = new ArrayList<>();
   private final @Nullable Duration retention;
+  private final LogPosition start;
+  private final MemoryEngine startState;
   private LogPosition end;
 
   ArchivedCluster(
@@ -94,7 +104,12 @@ final class ArchivedCluster {
       Supplier<Engine> engines) {
     this.archive = archive;
     this.committed = state;
+    this.start = start;
+    this.startState = new MemoryEngine();
     this.end = start;
+    if (start.seqno() > 0) {
+      startState.replaceWith(state.durableBatches());
+    }
     this.term = start.id().term() + 1;
     this.retention = retention;
     this.random = random;
@@ -104,7 +119,7 @@ final class ArchivedCluster {
     }
   }
 
-  private static Engine copyOf(MemoryEngine state, LogPosition start) {
+  private static MemoryEngine copyOf(MemoryEngine state, LogPosition start) {
     var copy = new MemoryEngine();
     if (start.seqno() > 0) {
       copy.replaceWith(state.durableBatches());
@@ -112,16 +127,55 @@ final class ArchivedCluster {
     return copy;
   }
 
+  Instant wall() {
+    return Instant.ofEpochMilli(millis + lagMillis);
+  }
+
   ArchiveRetention retention() {
     return new ArchiveRetention(
-        archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis));
+        archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis), this::wall);
   }
 
   /** Does what {@code restore --take-over} does. */
   void takeOver() throws IOException {
     TxId mark = terms().incarnation();
     var restored = new TxId(terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
-    Succession.of(archive).takeOver(mark.term(), restored);
+    Succession.of(archive).takeOver(mark.term(), restored, wall().toEpochMilli());
+  }
+
+  /** Has the nodes run the whole {@link ArchiveCycle}, and not only its archiver. */
+  ArchivedCluster withCycles() {
+    nodes.forEach(Node::restartCycle);
+    return this;
+  }
+
+  /** Other nodes, at a place of their own, whose logs have this history through an entry's end. */
+  ArchivedCluster branchAt(long seqno, Archive place) {
+    var branch =
+        new ArchivedCluster(place, copyOf(startState, start), start, retention, random, scratch);
+    entries.stream().filter(entry -> entry.lastSeqno() <= seqno).forEach(branch::commit);
+    branch.term = branch.end.id().term();
+    branch.millis = millis;
+    branch.keepsDatesInOrder = keepsDatesInOrder;
+    return branch.withCycles();
+  }
+
+  /** Commits the break that a recovery begins with, in the term that it would choose. */
+  void recover() {
+    var order = new RecoveryOrder(List.of(), List.of(), List.of(), 0, wall());
+    term = order.termAfter(term, terms().incarnation());
+    commit(new LogEntry(term, end.seqno() + 1, 1, LogEntry.Kind.RECOVERY, new byte[0]));
+  }
+
+  /** Lets each node run for some seconds, whatever comes of it. */
+  void runFor(int seconds) throws IOException {
+    for (int left = seconds; left > 0; left--) {
+      millis += 1000;
+      for (Node node : nodes) {
+        node.catchUp(Long.MAX_VALUE);
+        node.run();
+      }
+    }
   }
 
   TermHistory terms() {
@@ -155,11 +209,7 @@ final class ArchivedCluster {
   /** Runs the nodes until each has found all commits in the archive. */
   void settle() throws IOException {
     for (int round = 0; round < 200 && !nodes.stream().allMatch(Node::isSettled); round++) {
-      millis += 1000;
-      for (Node node : nodes) {
-        node.catchUp(Long.MAX_VALUE);
-        node.run();
-      }
+      runFor(1);
     }
     assertThat(nodes).allMatch(Node::isSettled);
   }
@@ -192,7 +242,13 @@ final class ArchivedCluster {
     private final Engine engine;
     private final int turn;
     Archiver archiver;
+
+    /** How far this node's wall clock is behind. */
+    long slowMillis;
+
     private StateCopier copier;
+    final SimulatedDisk notes = new SimulatedDisk(new Random(0));
+    @Nullable ArchiveCycle cycle;
 
     Node(int turn, Engine engine) {
       this.engine = engine;
@@ -205,16 +261,39 @@ final class ArchivedCluster {
     }
 
     void restart(TxId bookmark) {
-      archiver = new Archiver(archive, log.reader(), this, bookmark, DELAY, Runnable::run);
+      writeTo(archive, new Archiver(archive, log.reader(), this, bookmark, DELAY, Runnable::run));
+    }
+
+    void restartCycle() {
+      var settings = new ArchiveConfig(URI.create("s3://place"), scratch, DELAY, retention);
+      cycle = new ArchiveCycle(archive, settings, notes, log.reader(), this, Runnable::run);
+    }
+
+    private void step() throws IOException {
+      if (cycle == null) {
+        archiver.step();
+      } else {
+        var _ = cycle.step(List::of);
+        if (!cycle.writer().archiver().equals(archiver)) {
+          writeTo(cycle.writer().part(), cycle.writer().archiver());
+        }
+      }
+      if (cycle == null || cycle.mayWrite()) {
+        copier.step();
+      }
+    }
+
+    private void writeTo(Archive part, Archiver partsArchiver) {
+      archiver = partsArchiver;
       copier =
           new StateCopier(
-              archive,
+              part,
               name(),
               engine,
               scratch.resolve("copy"),
               retention,
               archiver::progress,
-              () -> Instant.ofEpochMilli(millis),
+              () -> wall().minusMillis(slowMillis),
               () -> Instant.ofEpochMilli(millis - jumpMillis),
               new AtOnce(Runnable::run, 3),
               damage::add);
@@ -246,8 +325,7 @@ final class ArchivedCluster {
 
     void run() throws IOException {
       try {
-        archiver.step();
-        copier.step();
+        step();
       } finally {
         long saved = Math.min(archiver.progress().through().seqno(), log.log().durable().seqno());
         log.writer().maintain(keepsLog ? 0 : saved, Long.MAX_VALUE);
@@ -272,11 +350,17 @@ final class ArchivedCluster {
           "n2",
           turn == 2 && at.equals(end.id()),
           true,
+          true,
           at,
           at,
           log.log().terms(),
           at,
-          Long.MAX_VALUE);
+          Long.MAX_VALUE,
+          new WallLease.End(ArchivedCluster.this::wall, Long.MAX_VALUE),
+          cycle == null ? null : Ancestry.of(terms(), archive.cluster()),
+          cycle == null || end.seqno() == 0 ? null : archive.headAt(end),
+          null,
+          null);
     }
 
     @Override

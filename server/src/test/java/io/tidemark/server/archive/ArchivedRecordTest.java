@@ -104,7 +104,7 @@ class ArchivedRecordTest {
     var check = new LeftBehind(target);
 
     for (int round = 0; round < 2; round++) {
-      var described = new ArchiveMove.Cluster(history, 0, TxId.ZERO, _ -> false);
+      var described = new ArchiveMove.Cluster(history, 0, TxId.ZERO);
       new ArchiveMove(target, described, new AtOnce(Runnable::run, 3), _ -> {})
           .from(archive, URI.create("file:///new"), () -> {});
 

@@ -21,7 +21,6 @@ import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -252,8 +251,7 @@ class UnbrokenLogTest {
   }
 
   private UnbrokenLog unbroken(Engine state, @Nullable Duration kept) {
-    var retention =
-        new ArchiveRetention(cluster.archive, kept, () -> Instant.ofEpochMilli(cluster.millis));
+    var retention = new ArchiveRetention(cluster.archive, kept, cluster::wall, cluster::wall);
     return new UnbrokenLog(
         cluster.archive,
         retention,

@@ -161,7 +161,7 @@ class RestorationTest {
                 Restoration.run(
                     new Restore(in),
                     network.certified("n1"),
-                    new Hindsight(Map.of(key, key), 0),
+                    new Hindsight(Map.of(key, key), 0, 0),
                     false))
         .hasMessageContaining("n2 was revoked by name");
 

@@ -145,7 +145,7 @@ final class ArchiveFaults implements SharedPlace.Voters {
       settle();
 
       TxId mark = successor.nodes().getFirst().replicaStatus().terms().incarnation();
-      Succession.of(its.archive()).takeOver(mark.term(), restored);
+      Succession.of(its.archive()).takeOver(mark.term(), restored, mark.term());
       Progress.require(
           successor,
           () ->

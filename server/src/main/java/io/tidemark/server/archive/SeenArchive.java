@@ -1,4 +1,4 @@
-package io.tidemark.admin;
+package io.tidemark.server.archive;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record SeenArchive(TxId reached, @Nullable URI url) {
   /** In a cluster's folder: an ID, and after a space the URL. */
-  static final String OWN = "archive.seen";
+  public static final String OWN = "archive.seen";
 
   /** The same of the parent, beside the configuration of each node of a successor. */
   private static final String PARENTS = "parent-archive.seen";

@@ -1,0 +1,184 @@
+package io.tidemark.server.archive;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.log.LogPosition;
+import io.tidemark.server.transfer.Restoration.Hindsight;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.history.StateDigest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** After a recovery, the archive follows the history that was kept. */
+class RecoveredArchiveTest {
+  private static final Duration RETENTION = Duration.ofMinutes(10);
+
+  private final Random random = new Random(1);
+  private final FaultyStore store = new FaultyStore(random);
+  private final Archive archive = new Archive(store, ArchiveKey.generate(), "c", 0);
+  private ArchivedCluster old;
+  private TxId cut;
+  @TempDir Path scratch;
+
+  @BeforeEach
+  void found() throws IOException {
+    old =
+        new ArchivedCluster(
+                archive, new MemoryEngine(), LogPosition.ORIGIN, RETENTION, random, scratch)
+            .withCycles();
+    new NewArchive(old.nodes.getFirst().notes).grant();
+    commit(old);
+    cut = commit(old);
+  }
+
+  @Test
+  void aClusterThatGaveUpArchivedCommitsGoesOnArchiving() throws IOException {
+    commit(old);
+    TxId lost = commit(old);
+    ArchivedCluster kept = recovered();
+    commit(kept);
+
+    assertRestoresTheEndOf(kept);
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, lost)).hasMessageContaining("--given-up");
+    assertThat(stateOf(ArchiveRestore.toEvenIfGivenUp(archive, lost)))
+        .isEqualTo(StateDigest.of(old.committed.view()));
+  }
+
+  @Test
+  void aNodeThatWasGivenUpWritesNothingAndIsShownTheNewEpoch() throws IOException {
+    old.commit();
+    ArchivedCluster kept = recovered();
+    kept.runFor(4);
+    var before = Map.copyOf(store.objects);
+
+    old.runFor(60);
+
+    assertThat(store.objects).isEqualTo(before);
+    assertThat(cycleOf(old).evidence().heads())
+        .map(head -> head.epoch().firstTerm())
+        .containsExactly(kept.term);
+  }
+
+  @Test
+  void whatSuchANodeWritesBeforeItNoticesIsNeverRestored() throws IOException {
+    ArchivedCluster kept = recovered();
+    commit(kept);
+    withoutLooking(old);
+    for (int i = 0; i < 5; i++) {
+      commit(old);
+    }
+    commit(kept);
+
+    assertRestoresTheEndOf(kept);
+  }
+
+  @Test
+  void anIdThatBothSidesIssuedRestoresTheSideThatWasKept() throws IOException {
+    ArchivedCluster kept = old.branchAt(cut.seqno(), archive);
+    for (int copies = store.copyPuts; store.copyPuts == copies; ) {
+      commit(old);
+    }
+    while (kept.committed.position().seqno() <= old.committed.position().seqno()) {
+      kept.commit();
+    }
+    kept.recover();
+    commit(kept);
+
+    for (long seqno = cut.seqno(); seqno <= old.committed.position().seqno(); seqno++) {
+      var id = new TxId(cut.term(), seqno);
+      assertThat(stateOf(ArchiveRestore.to(archive, id)))
+          .isEqualTo(StateDigest.of(kept.committed.viewAt(id)));
+    }
+  }
+
+  @Test
+  void aRecoveryThatHasArchivedNothingYetHidesTheOldEnd() throws IOException {
+    commit(old);
+    recovered().runFor(1);
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContaining("recovered after " + cut);
+  }
+
+  @Test
+  void aRecoveryAfterWhichAnEarlierReleaseWentOnArchivingBeginsNoPart() throws IOException {
+    ArchivedCluster kept = recovered();
+    withoutLooking(kept);
+    commit(kept);
+
+    commit(kept.withCycles());
+
+    assertThat(archive.incarnations()).containsExactly(0L);
+    assertRestoresTheEndOf(kept);
+  }
+
+  @Test
+  void theEarlierEpochLeavesByTheRetention() throws IOException {
+    ArchivedCluster kept = recovered();
+    long recoveredMillis = kept.millis;
+    while (archive.incarnations().contains(0L)) {
+      assertThat(kept.millis - recoveredMillis).isLessThan(3 * RETENTION.toMillis());
+      commit(kept);
+    }
+
+    assertThat(kept.millis - recoveredMillis).isGreaterThan(RETENTION.toMillis());
+    kept.nodes.forEach(ArchivedCluster.Node::restartCycle);
+    commit(kept);
+    assertRestoresTheEndOf(kept);
+    assertThat(kept.damage).isEmpty();
+  }
+
+  @Test
+  void aRecoveryTakesNoCertificatesThatAnotherRestoreRevoked() throws IOException {
+    archive.putRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE);
+    archive.putRevocation(Bytes.utf8("0b"), Bytes.utf8("admin"));
+    archive.putRevocation(Bytes.utf8("name/north"), Hindsight.BY_RESTORE);
+
+    assertThat(cycleOf(old).revocationKeys(Set.of())).containsOnly("0b", "name/north");
+  }
+
+  private ArchivedCluster recovered() {
+    ArchivedCluster kept = old.branchAt(cut.seqno(), archive);
+    kept.recover();
+    return kept;
+  }
+
+  /** Has the nodes write without a look at the archive's records. */
+  private static void withoutLooking(ArchivedCluster cluster) {
+    cluster.nodes.forEach(node -> node.cycle = null);
+  }
+
+  private static ArchiveCycle cycleOf(ArchivedCluster cluster) {
+    return requireNonNull(cluster.nodes.getFirst().cycle);
+  }
+
+  @CanIgnoreReturnValue
+  private static TxId commit(ArchivedCluster cluster) throws IOException {
+    cluster.commit();
+    cluster.settle();
+    return cluster.committed.position();
+  }
+
+  private void assertRestoresTheEndOf(ArchivedCluster cluster) throws IOException {
+    assertThat(stateOf(ArchiveRestore.to(archive, Long.MAX_VALUE)))
+        .isEqualTo(StateDigest.of(cluster.committed.view()));
+  }
+
+  private StateDigest stateOf(ArchiveRestore plan) throws IOException {
+    var engine = new MemoryEngine();
+    var _ = plan.into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+    return StateDigest.of(engine.view());
+  }
+}
