@@ -9,6 +9,9 @@ info:
 
     Every read and write takes the headers `Tidemark-Head` and `Tidemark-Signed-Head`, and its reply may
     have them, as described at `/v1/head`. Send back whatever you last got in each.
+
+    The header `Tidemark-Client` names your program, so that its current reads include its Pending writes.
+    If one of those is undone, they fail with `ROLLED_BACK` until you send that `txid` in `Tidemark-Noticed`.
 servers:
   - url: https://{node}
     variables:
@@ -1229,7 +1232,7 @@ components:
     Wait:
       name: wait
       in: query
-      description: Reply when the status is final, or as soon as the write has an ID.
+      description: Reply when the status is final, or as soon as the write has an ID. The second needs the header `Tidemark-Client`.
       schema: {type: string, enum: [committed, pending], default: committed}
     Numbers:
       name: numbers

@@ -38,3 +38,16 @@ It is a header so that one rule in the gate serves HTTPS and unary gRPC, and a c
 it. A node's look-up is linearizable, so its later reads have the write. The Java client, which may read elsewhere, notes the ID.
 
 Not chosen: telling every connection of the identity, which fails as many reads as a pool has connections.
+
+## Since 0.4.0: no Pending without a token, and no notice without an answer
+
+The rules above left [three ways to miss a notice](bugs/notice-goes-astray.md), and these replace them for HTTPS and unary gRPC. The options were reasoned about, and only the chosen ones were built.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| A caller has no token | Its write is answered once it is final, so nothing is owed | Refusing it, which stops working programs. Trusting its connection, which a proxy shares |
+| The table of tokens is full | The same. Only tokens with open writes take room | A shared notice, which one token takes from the others |
+| The reply with the notice is lost | The notice stays until `Tidemark-Noticed` names it | Counting a next request on the same connection as the answer. A retry and a deliberate second read are the same bytes, and a proxy keeps its connection when the caller's breaks |
+
+An acknowledgement counts only for an ID that is already lost, so a program can send its last one for ever. Tokens that never come back keep their room, which costs others time and no answer.
+A session keeps the old rule, since its replies are lost only with the connection that defines its client.

@@ -20,8 +20,8 @@ That test needs the new class, so it was not run on the old code.
 
 **What cannot be prevented without a token.** Take a lost write, and then two reads on new connections with the same certificate and address. If one
 program sent both, the second must succeed, as the notice says. If another sent the first, the second must fail. The node gets the same bytes either
-way. That is now an assumption of the guarantees, and `PooledWritesTest.programsWithoutATokenShareOneNoticeThatNoTokenTakes` shows it. A notice whose reply is lost on the way is the same case. A
-proxy that spreads requests over nodes is outside the promise, which is for one node. Those two need `after`.
+way. So such callers are [no longer told Pending](notice-goes-astray.md). A
+proxy that spreads requests over nodes is outside the promise, which is for one node. It needs `after`.
 
 **Test.** `CutOffIT.onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt`. On the old code that test fails at an earlier line. A
 tester's script showed this case there. The outside check used to forbid `ROLLED_BACK` for another connection's write. It now

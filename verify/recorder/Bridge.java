@@ -105,7 +105,10 @@ final class Bridge {
   }
 
   private ObjectNode unary(int number, JsonNode ask) throws IOException {
-    ObjectNode answer = channels.get(number).call(ask.get("method").asText(), ask.get("request"));
+    ObjectNode answer =
+        channels
+            .get(number)
+            .call(ask.get("method").asText(), ask.get("request"), ask.get("metadata"));
     if (answer.has("broken")) {
       channels.remove(number).close();
     }

@@ -9,6 +9,7 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
 import io.grpc.TlsChannelCredentials;
+import io.grpc.stub.MetadataUtils;
 import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.IndexRequest;
@@ -61,14 +62,14 @@ final class Unary implements AutoCloseable {
     return false;
   }
 
-  ObjectNode call(String method, JsonNode request) throws IOException {
+  ObjectNode call(String method, JsonNode request, JsonNode metadata) throws IOException {
     ObjectNode answer = JSON.createObjectNode();
     // The channel would dial again by itself, and a new connection owes nothing to earlier writes.
     if (channel.getState(false) != ConnectivityState.READY) {
       return answer.put("broken", "the connection has ended");
     }
     try {
-      return answer.set("reply", json(invoke(method, request.toString())));
+      return answer.set("reply", json(invoke(method, request.toString(), metadata)));
     } catch (StatusRuntimeException e) {
       byte[] failure = e.getTrailers() == null ? null : e.getTrailers().get(FAILURE);
       return failure == null
@@ -77,9 +78,15 @@ final class Unary implements AutoCloseable {
     }
   }
 
-  private Message invoke(String method, String request) throws IOException {
+  private Message invoke(String method, String request, JsonNode metadata) throws IOException {
+    var headers = new Metadata();
+    for (var field : metadata.properties()) {
+      var key = Metadata.Key.of(field.getKey(), Metadata.ASCII_STRING_MARSHALLER);
+      headers.put(key, field.getValue().asText());
+    }
     var stub =
         TidemarkGrpc.newBlockingStub(channel)
+            .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
             .withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS);
     return switch (method) {
       case "Write" -> stub.write(parse(request, WriteRequest.newBuilder()).build());

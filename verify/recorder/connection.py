@@ -5,6 +5,7 @@ import itertools
 import json
 import ssl
 import time
+import uuid
 from dataclasses import dataclass
 from urllib.parse import quote, urlencode, urlsplit
 
@@ -47,6 +48,18 @@ class Context:
     bridge: Bridge | None
 
 
+class Token:
+    """The headers by which one connection names itself, and acknowledges its last notice."""
+
+    def __init__(self) -> None:
+        self.headers = {"tidemark-client": uuid.uuid4().hex}
+
+    def learn(self, op: Op) -> None:
+        current = op.ask.get("view") == "current" and "at" not in op.ask
+        if current and op.reply.get("error") in ("ROLLED_BACK", "LOST") and "txid" in op.reply:
+            self.headers["tidemark-noticed"] = op.reply["txid"]
+
+
 class Connection:
     """Reconnects, under a new number, after any failure. A request is never sent twice."""
 
@@ -57,6 +70,7 @@ class Connection:
         self._identity = identity or context.identity
         self._http: http.client.HTTPSConnection | None = None
         self._number = 0
+        self._token = Token()
 
     def write(self, write: Json, wait: str, kind: str = "write") -> Op:
         if kind == "write":
@@ -172,7 +186,7 @@ class Connection:
             self._http = http.client.HTTPSConnection(
                 address, timeout=self.timeout, context=self._identity
             )
-            self._number = next(connection_numbers)
+            self._number, self._token = next(connection_numbers), Token()
             self._http.connect()
         return self._http
 
@@ -187,6 +201,7 @@ class Connection:
             time.sleep(0.2)
             return op  # Nothing was sent, so there is nothing to record.
         headers = {"Idempotency-Key": request_id(ask)} if "op" in ask and request_id(ask) else {}
+        headers |= self._token.headers
         op.connection, op.start = self._number, now()
         try:
             connection.request(method, f"/v1/{path}?{urlencode(query)}".rstrip("?"), body, headers)
@@ -196,6 +211,7 @@ class Connection:
             op.reply = {"broken": repr(error)}
             self.close()
         op.end = now()
+        self._token.learn(op)
         if kind == "node" and op.ok:
             op.reply = {name: op.reply.get(name) for name in STATUS_FIELDS}
         if kind == "traffic" and op.ok:

@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 from verify.record import ERRORS, NO_REPLY, PLAIN, UNARY, Json, Op, TxId, decode, encode, request_id
 from verify.recorder.clients import Client
 from verify.recorder.cluster import SetupError
-from verify.recorder.connection import Connection, Context, connection_numbers, now
+from verify.recorder.connection import Connection, Context, Token, connection_numbers, now
 from verify.recorder.workload import Workload
 
 
@@ -19,6 +19,7 @@ class UnaryConnection(Connection):
     def __init__(self, context: Context, node: str) -> None:
         super().__init__(context, node)
         self._channel = 0
+        self._channel_token = Token()
 
     def write(self, write: Json, wait: str, kind: str = "write") -> Op:
         self.context.knowledge.sending(write)
@@ -60,9 +61,10 @@ class UnaryConnection(Connection):
             if not bridge.call(number, "dial", {"address": address}).get("connected"):
                 time.sleep(0.2)
                 return op  # Nothing was sent, so there is nothing to record.
-            self._channel = number
+            self._channel, self._channel_token = number, Token()
         op.ask, op.connection, op.start = ask | {UNARY: True}, self._channel, now()
-        answer = bridge.call(self._channel, "unary", {"method": method, "request": request})
+        call = {"method": method, "request": request, "metadata": self._channel_token.headers}
+        answer = bridge.call(self._channel, "unary", call)
         op.end = now()
         if "reply" in answer:
             op.http, op.reply = 200, _success(_plain(answer["reply"]))
@@ -73,6 +75,7 @@ class UnaryConnection(Connection):
             op.reply, self._channel = answer, 0
         else:
             raise SetupError(f"the bridge could not call {method}: {answer}")
+        self._channel_token.learn(op)
         self.context.record.add(op)
         self.context.knowledge.learn(op)
         return op

@@ -158,6 +158,16 @@ final class Dispatcher {
     }
   }
 
+  /** Has the next current read repeat a notice that never reached the program. */
+  void oweAgain(TidemarkException notice) {
+    TxId id = notice.version().orElseThrow();
+    environment.execute(
+        () -> {
+          ownWrites.pending(id);
+          ownWrites.unanswerable(id, notice);
+        });
+  }
+
   /** Counts an operation that another has left on a link. */
   void adopt(Operation<?> operation) {
     allowance.force(operation);

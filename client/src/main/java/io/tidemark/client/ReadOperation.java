@@ -9,7 +9,6 @@ import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.View;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadOperation<T> extends Operation<T> {
   private final ReadOptions options;
   private final OwnWrites ownWrites;
-  private final BooleanSupplier passesNoticeOn;
   private final Function<ReadOptions, Request.Builder> request;
   private final Function<Reply, T> result;
 
@@ -34,13 +32,11 @@ final class ReadOperation<T> extends Operation<T> {
       int bytes,
       ReadOptions options,
       OwnWrites ownWrites,
-      BooleanSupplier passesNoticeOn,
       Function<ReadOptions, Request.Builder> request,
       Function<Reply, T> result) {
     super(route, bytes);
     this.options = options;
     this.ownWrites = ownWrites;
-    this.passesNoticeOn = passesNoticeOn;
     this.request = request;
     this.result = result;
   }
@@ -101,14 +97,7 @@ final class ReadOperation<T> extends Operation<T> {
     } else if (isOfAnotherHistory(error) && ownWrites.newestCommitted().equals(id)) {
       notice = error;
     }
-    if (notice == null) {
-      return error;
-    }
-    TidemarkException owed = notice;
-    if (!passesNoticeOn.getAsBoolean()) {
-      notice = null;
-    }
-    return owed;
+    return notice == null ? error : Notice.mark(notice);
   }
 
   @Override

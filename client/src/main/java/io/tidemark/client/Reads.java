@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -39,30 +38,20 @@ final class Reads {
   private final Dispatcher dispatcher;
   private final Supplier<Route> route;
   private final Supplier<Duration> timeout;
-  private final BooleanSupplier passesNoticeOn;
 
   Reads(Dispatcher dispatcher, Supplier<Route> route) {
-    this(dispatcher, route, dispatcher::timeout, () -> true);
+    this(dispatcher, route, dispatcher::timeout);
   }
 
-  /**
-   * {@code passesNoticeOn} is asked before a read fails because the client's write is lost. If it
-   * says no, the notice is still owed.
-   */
-  Reads(
-      Dispatcher dispatcher,
-      Supplier<Route> route,
-      Supplier<Duration> timeout,
-      BooleanSupplier passesNoticeOn) {
+  Reads(Dispatcher dispatcher, Supplier<Route> route, Supplier<Duration> timeout) {
     this.timeout = timeout;
-    this.passesNoticeOn = passesNoticeOn;
     this.dispatcher = dispatcher;
     this.route = route;
   }
 
   /** The same reads, for one call: together they take no longer than what is left. */
   Reads within(Supplier<Duration> left) {
-    return new Reads(dispatcher, route, left, passesNoticeOn);
+    return new Reads(dispatcher, route, left);
   }
 
   TxId version(View view) {
@@ -195,13 +184,7 @@ final class Reads {
       Function<Reply, T> result) {
     return dispatcher.submit(
         new ReadOperation<>(
-            route.get(),
-            bytes,
-            view.options(),
-            dispatcher.ownWrites(),
-            passesNoticeOn,
-            request,
-            result),
+            route.get(), bytes, view.options(), dispatcher.ownWrites(), request, result),
         timeout.get());
   }
 

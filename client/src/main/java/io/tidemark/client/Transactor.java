@@ -31,9 +31,6 @@ final class Transactor {
 
   private volatile boolean inDoubt;
 
-  /** A read has failed with the one notice that an earlier write is Invalid. */
-  private volatile boolean ownWriteUndone;
-
   /** How to find what an earlier call under the ID did, each step within a timeout. */
   record EarlierCall(
       BiFunction<TxId, Duration, TxStatus> awaitFinal,
@@ -62,7 +59,7 @@ final class Transactor {
             Retries.waitNanos(Math.min(failures, 4), error, ThreadLocalRandom.current());
         boolean lostRace =
             error.code() == ErrorCode.CONFLICT
-                || (error.code() == ErrorCode.ROLLED_BACK && !ownWriteUndone);
+                || (error.code() == ErrorCode.ROLLED_BACK && Notice.in(error) == null);
         if (!lostRace
             || waitNanos >= TimeUnit.NANOSECONDS.convert(left.get())
             || !sleep(waitNanos)) {
@@ -82,8 +79,9 @@ final class Transactor {
    * exception stands.
    */
   private @Nullable Outcome earlierOutcome(Throwable thrown, @Nullable TxId read) {
-    boolean isNotice = thrown instanceof TidemarkException e && e.code() == ErrorCode.ROLLED_BACK;
-    if (earlierCall == null || inDoubt || isNotice) {
+    boolean isRolledBack =
+        thrown instanceof TidemarkException e && e.code() == ErrorCode.ROLLED_BACK;
+    if (earlierCall == null || inDoubt || isRolledBack || Notice.in(thrown) != null) {
       return null;
     }
     boolean isUndone;
@@ -113,7 +111,7 @@ final class Transactor {
   }
 
   private Outcome attempt(Route route) {
-    var reads = new Reads(dispatcher, () -> route, left, this::takeNotice);
+    var reads = new Reads(dispatcher, () -> route, left);
     var tx = new ClientTransaction(dispatcher, reads);
     try {
       body.accept(tx);
@@ -140,13 +138,12 @@ final class Transactor {
     }
   }
 
-  /** Whether the caller will get the notice. While a try is in doubt, it gets only UNKNOWN. */
-  private boolean takeNotice() {
-    ownWriteUndone = true;
-    return !inDoubt;
-  }
-
+  /** The caller gets this in place of the error, so a notice in that is owed again. */
   private TidemarkException unknown(Throwable error) {
+    TidemarkException notice = Notice.in(error);
+    if (notice != null) {
+      dispatcher.oweAgain(notice);
+    }
     return new TidemarkException(
         ErrorCode.UNKNOWN,
         "%s may or may not take effect; cancel it, or transact again under the same request ID (%s)"

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +104,24 @@ class ReadsTest extends ClientFixture {
     n3.reply(n3.take(), absent());
 
     assertThat(failure(outcome)).isEqualTo(ErrorCode.ROLLED_BACK);
+  }
+
+  @Test
+  void norDoesOneWhoseBodyReadsThroughTheClient() throws Exception {
+    loseWrite("1.5");
+    var runs = new AtomicInteger();
+
+    var outcome =
+        CompletableFuture.supplyAsync(
+            () ->
+                client.transact(
+                    tx -> {
+                      assertThat(runs.incrementAndGet()).isOne();
+                      client.get("t", KEY, View.CURRENT);
+                    }));
+    n3.reply(n3.take(), absent());
+
+    assertThatThrownBy(outcome::join).hasMessageContaining("your write 1.5 is Invalid");
   }
 
   @Test

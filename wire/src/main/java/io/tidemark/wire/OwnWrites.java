@@ -93,7 +93,7 @@ public final class OwnWrites {
             ErrorCode.ROLLED_BACK,
             loss.first,
             ("your write %s is Invalid, and so are all later ones of term %d;"
-                    + " read again to go on without them")
+                    + " to go on without them, read again. With a client token, name that ID in the header Tidemark-Noticed")
                 .formatted(loss.first, loss.first.term()));
   }
 

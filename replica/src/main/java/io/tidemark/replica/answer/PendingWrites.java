@@ -41,9 +41,19 @@ public final class PendingWrites {
     /** Puts a write on disk that no read is told of yet, since its caller has not heard of it. */
     Hold hold(TxId id);
 
-    /** The scopes that a write joins, which may be more than those that the request's reads ask. */
-    default List<OwnWrites> scopesOfWrite(List<OwnWrites> ofReads) {
-      return ofReads;
+    /** Whether a write that is answered as Pending now could be told from other callers'. */
+    default boolean canKeep() {
+      return true;
+    }
+
+    /** Adds a write to its scopes, which may be more than those that the request's reads ask. */
+    default void inScopesOfWrite(List<OwnWrites> ofReads, Consumer<OwnWrites> add) {
+      ofReads.forEach(add);
+    }
+
+    /** Whether a notice stays until the caller says that it has it, since a reply may be lost. */
+    default boolean awaitsAcknowledgement() {
+      return false;
     }
 
     /** Has the scopes written to disk. */
@@ -70,7 +80,20 @@ public final class PendingWrites {
 
   /** The caller is about to be told that this write is Pending. */
   public void add(TxId id) {
-    inEach(keeper.scopesOfWrite(scopes), own -> own.pending(id));
+    keeper.inScopesOfWrite(scopes, scope -> change(scope, own -> own.pending(id)));
+  }
+
+  /** If not, a write is answered only once it is final, so that no notice is ever owed for it. */
+  public boolean mayAnswerPending() {
+    return keeper.canKeep();
+  }
+
+  /** The caller has the notice that names this ID. An ID that is not lost is ignored. */
+  public void acknowledge(TxId id) {
+    ReplicaStatus now = replicaStatus.get();
+    if (now.finalStatus(id) == TxStatus.INVALID || now.unanswerable(id) != null) {
+      told(own -> own.noticeGiven(id));
+    }
   }
 
   public Hold hold(TxId id) {
@@ -97,14 +120,12 @@ public final class PendingWrites {
     if (options.getView() != View.VIEW_CURRENT || options.hasAt()) {
       return;
     }
+    boolean isToldNow = heard && !keeper.awaitsAcknowledgement();
     // One at a time for the identity, or two connections might each get one scope's notice.
     synchronized (scopes.getLast()) {
-      requireNoLoss(version, options, heard);
+      requireNoLoss(version, options, isToldNow);
     }
-    if (options.hasAfter()) {
-      return;
-    }
-    keeper.requireRemembered(heard);
+    keeper.requireRemembered(isToldNow);
     if (version.compareTo(recalled) < 0) {
       throw TidemarkException.unavailable(
           "this node has restarted, and does not have your write " + recalled + " yet; try again");
@@ -140,23 +161,22 @@ public final class PendingWrites {
 
   /** Notes a read that has failed for the ID that it named, which then needs no second notice. */
   public void observe(Reply reply) {
-    if (reply.getFailure().getCode().equals(ErrorCode.ROLLED_BACK.name())) {
+    if (!keeper.awaitsAcknowledgement()
+        && reply.getFailure().getCode().equals(ErrorCode.ROLLED_BACK.name())) {
       told(own -> own.toldInvalid(Wire.txId(reply.getFailure().getVersion())));
     }
   }
 
   /** The reply does not wait for the disk: a notice had better come twice than never. */
   private void told(Consumer<OwnWrites> news) {
-    inEach(scopes, news);
+    scopes.forEach(scope -> change(scope, news));
     keeper.changed();
   }
 
-  private void inEach(List<OwnWrites> chosen, Consumer<OwnWrites> action) {
-    for (OwnWrites own : chosen) {
-      synchronized (own) {
-        settle(own, replicaStatus.get());
-        action.accept(own);
-      }
+  private void change(OwnWrites own, Consumer<OwnWrites> action) {
+    synchronized (own) {
+      settle(own, replicaStatus.get());
+      action.accept(own);
     }
   }
 

@@ -97,6 +97,15 @@ public final class ReadVersions {
         : TidemarkException.unavailable("the leader changed during this read; try again");
   }
 
+  /** Runs a step of a read, and throws what {@link #explain} makes of its error. */
+  public <T> T explained(Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (TidemarkException e) {
+      throw explain(e);
+    }
+  }
+
   /** The version once it is known to be Committed, or the newest such if none is named. */
   public CompletableFuture<TxId> committed(@Nullable Version named) {
     ReplicaStatus replicaStatus = replica.replicaStatus();

@@ -76,8 +76,16 @@ final class Reads {
     if (!MemoryReads.isWorthTrying(request) || !origin.mailbox().hasTimeForARead()) {
       return null;
     }
-    ReadOptions options = request.getOptions();
     requireRoom(origin);
+    GetReply reply = getFromMemory(origin, request);
+    if (reply != null) {
+      origin.requireOwnWrites(Wire.txId(reply.getPoint().getAsOf()), request.getOptions());
+    }
+    return reply;
+  }
+
+  private @Nullable GetReply getFromMemory(ReplyChannel origin, GetRequest request) {
+    ReadOptions options = request.getOptions();
     try (Snapshot snapshot = versions.openIfReady(options)) {
       if (snapshot == null) {
         return null;
@@ -86,7 +94,6 @@ final class Reads {
       if (rows == null) {
         return null;
       }
-      origin.requireOwnWrites(snapshot.version(), options);
       GetReply.Builder reply = GetReply.newBuilder();
       for (Row row : rows) {
         reply.addValues(valueOf(row));
@@ -344,12 +351,12 @@ final class Reads {
         () -> isLong && lacksRoom(origin) && !origin.isGone(),
         () -> {
           requireRoom(origin);
-          try (Snapshot snapshot = choice.open().get();
-              var access = ReadRights.to(snapshot, origin.caller(), sources)) {
+          try (Snapshot snapshot = versions.explained(choice.open());
+              var access =
+                  versions.explained(() -> ReadRights.to(snapshot, origin.caller(), sources))) {
+            // A notice is about the caller and not the snapshot, so it leaves as it is.
             origin.requireOwnWrites(snapshot.version(), options);
-            return body.apply(access, snapshot);
-          } catch (TidemarkException e) {
-            throw versions.explain(e);
+            return versions.explained(() -> body.apply(access, snapshot));
           }
         });
   }

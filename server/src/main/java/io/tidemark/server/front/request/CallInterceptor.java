@@ -14,6 +14,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
@@ -41,6 +42,9 @@ public final class CallInterceptor {
 
   /** By this a program tells itself from others with its certificate. */
   private static final String TOKEN_HEADER = "tidemark-client";
+
+  /** By this a program with a token acknowledges the notice of an undone write. */
+  private static final String NOTICED_HEADER = "tidemark-noticed";
 
   /** How many refusals an identity may leave untaken before its connections are closed. */
   private static final int UNTAKEN_REFUSALS = 2048;
@@ -146,13 +150,15 @@ public final class CallInterceptor {
     List<String> tokens = context.request().headers().getAll(TOKEN_HEADER);
     String token =
         tokens.size() == 1 && Names.isValid(tokens.getFirst()) ? tokens.getFirst() : null;
+    String noticedText = context.request().headers().get(NOTICED_HEADER);
+    TxId noticed = noticedText == null ? null : idOrNull(noticedText);
     var callContext =
         new CallContext(
             caller,
             mailboxes.computeIfAbsent(context.eventLoop().withoutContext(), Mailbox::new),
             protocol.streamsRequests(context)
                 ? pooled.ofSession(client.own())
-                : ofSingle(client, token),
+                : ofSingle(client, token, noticed),
             protocol.streamsRequests(context));
     context.setAttr(CONTEXT, callContext);
     var _ = context.log().whenComplete().thenRun(callContext::end);
@@ -165,15 +171,27 @@ public final class CallInterceptor {
       throw TidemarkException.badRequest(
           "give one Tidemark-Client of up to 64 letters, digits, '.', '-' or '_', starting with a letter or digit");
     }
+    if (noticed == null && noticedText != null) {
+      throw TidemarkException.badRequest(
+          "give Tidemark-Noticed the txid of a notice, such as 2.451");
+    }
     protocol.checkHeaders(context);
     return callContext;
   }
 
-  private PendingWrites ofSingle(Client client, @Nullable String token) {
+  private static @Nullable TxId idOrNull(String text) {
+    try {
+      return TxId.parse(text);
+    } catch (TidemarkException _) {
+      return null;
+    }
+  }
+
+  private PendingWrites ofSingle(Client client, @Nullable String token, @Nullable TxId noticed) {
     Principal identity = client.caller().principal();
     return token == null
         ? pooled.ofSingle(client.own(), identity, client.source())
-        : pooled.ofToken(identity, client.source(), token);
+        : pooled.ofToken(identity, token, noticed);
   }
 
   private Client newClient(ServiceRequestContext context) {

@@ -2,6 +2,7 @@ package io.tidemark.server.front.request;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.api.TxId;
 import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
@@ -100,6 +101,11 @@ final class PendingFile {
   /** Whether {@link #text} may lack writes, since both files were damaged. Any thread may ask. */
   boolean isInDoubt() {
     return doubtEnds != null && clock.instant().isBefore(doubtEnds);
+  }
+
+  /** What names the present doubt in a notice, or null. No transaction has term 0. */
+  @Nullable TxId doubt() {
+    return doubtEnds != null && isInDoubt() ? new TxId(0, doubtEnds.toEpochMilli()) : null;
   }
 
   /** Returns once the text is durable in both files. It may be called again after a full disk. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.front.request;
 
+import com.google.common.base.Joiner;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -11,34 +12,36 @@ import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.wire.OwnWrites;
 import java.time.InstantSource;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The Pending writes of single requests, whose clients may read on any connection, and after a
- * restart. They are kept for the identity, and for the <em>source</em>: a certificate at an
- * address, which is as near as a node can come to telling programs apart by itself. A program that
- * names itself with a <em>token</em> is a source of its own. Thread-safe.
+ * restart. Only a program that names itself with a <em>token</em> can be told from others, so only
+ * it is answered before its write is final. Its notices stay until it acknowledges them.
+ *
+ * <p>Writes are kept by <em>source</em>. That is a token, or all of an identity's reads without
+ * one. The file of an earlier release may also name certificates at an address. Thread-safe.
  */
 public final class PooledWrites {
-  /** Past this, an identity's longest unused source is left with a notice that it shares. */
+  /** While so many of an identity's sources have open writes, no other is answered as Pending. */
   static final int MOST_SOURCES = 256;
 
   private static final String ANY_SOURCE = "*";
 
   /**
-   * Comes before a token in its source. Alone, it has the writes of tokens that were crowded out.
+   * Comes before a token in its source. Alone, it has the writes of tokens that 0.3.0 crowded out.
    */
   private static final String TOKEN = "#";
 
@@ -68,19 +71,27 @@ public final class PooledWrites {
       this.sources = sources;
     }
 
-    /** They are looked up anew, as one may have been crowded out while the write ran. */
     @Override
-    public List<OwnWrites> scopesOfWrite(List<OwnWrites> ofReads) {
-      return Stream.concat(Stream.of(ofReads.getFirst()), sources.stream().map(pool(identity)::of))
-          .toList();
+    public boolean awaitsAcknowledgement() {
+      return sources.getFirst().startsWith(TOKEN);
+    }
+
+    @Override
+    public boolean canKeep() {
+      return awaitsAcknowledgement()
+          && pool(identity).hasRoomFor(sources.getFirst(), replicaStatus.get());
+    }
+
+    @Override
+    public void inScopesOfWrite(List<OwnWrites> ofReads, Consumer<OwnWrites> add) {
+      sources.forEach(source -> pool(identity).add(source, add));
     }
 
     @Override
     public PendingWrites.Hold hold(TxId id) {
-      var own = new OwnWrites();
-      own.pending(id);
-      held.put(own, this);
-      return new PendingWrites.Hold(id, saveSoon(), () -> held.remove(own));
+      var write = new Held(id, this);
+      held.add(write);
+      return new PendingWrites.Hold(id, saveSoon(), () -> held.remove(write));
     }
 
     @Override
@@ -90,62 +101,65 @@ public final class PooledWrites {
 
     @Override
     public void requireRemembered(boolean heard) {
-      if (file.isInDoubt() && pool(identity).isOwedDoubt(sources.getFirst(), heard)) {
-        throw new TidemarkException(
+      TxId doubt = file.doubt();
+      if (doubt != null && pool(identity).isOwedDoubt(sources.getFirst(), heard)) {
+        throw TidemarkException.about(
             ErrorCode.ROLLED_BACK,
-            "this node's list of Pending writes was damaged, so a write that it answered as Pending"
-                + " before it restarted may be Invalid; ask for its status, and read again");
+            doubt,
+            "this node's list of Pending writes was damaged, so a write that it answered as Pending before it restarted may be Invalid; ask for its status. "
+                + doubt
+                + " names this notice, and no transaction");
       }
     }
   }
 
+  private record Held(TxId id, Saving by) {}
+
   /** One identity's. */
   private static final class Pool {
-    private final OwnWrites shared = new OwnWrites();
-    private final OwnWrites crowdedOutTokens = new OwnWrites();
-    private final SequencedMap<String, OwnWrites> bySource = new LinkedHashMap<>(4, 0.75f, true);
-    private final Set<String> toldOfDoubt = new HashSet<>();
+    /** Only sources with open writes stay, so none is ever dropped to make room. */
+    private final Map<String, OwnWrites> bySource = new LinkedHashMap<>();
+
+    private final SequencedSet<String> toldOfDoubt = new LinkedHashSet<>();
 
     /** The newest ID from before this start. Set only while the file is read. */
     private TxId recalled = TxId.ZERO;
 
     synchronized OwnWrites of(String source) {
-      if (source.equals(ANY_SOURCE)) {
-        return shared;
-      }
-      if (source.equals(TOKEN)) {
-        return crowdedOutTokens;
-      }
-      OwnWrites own = bySource.computeIfAbsent(source, _ -> new OwnWrites());
-      if (bySource.size() > MOST_SOURCES) {
-        crowdOut(bySource.pollFirstEntry());
-      }
-      return own;
+      return Objects.requireNonNullElseGet(bySource.get(source), OwnWrites::new);
     }
 
-    private void crowdOut(Map.Entry<String, OwnWrites> source) {
-      toldOfDoubt.remove(source.getKey());
-      if (source.getKey().startsWith(TOKEN)) {
-        Set<TxId> open;
-        synchronized (source.getValue()) {
-          open = source.getValue().open();
-        }
-        synchronized (crowdedOutTokens) {
-          open.forEach(crowdedOutTokens::pending);
-        }
-      }
+    synchronized void add(String source, Consumer<OwnWrites> write) {
+      write.accept(bySource.computeIfAbsent(source, _ -> new OwnWrites()));
+    }
+
+    synchronized boolean hasRoomFor(String source, ReplicaStatus now) {
+      return bySource.size() < MOST_SOURCES
+          || bySource.containsKey(source)
+          || open(now).size() < MOST_SOURCES;
     }
 
     /** Whether the source has yet to be told that the file was damaged. */
     synchronized boolean isOwedDoubt(String source, boolean isToldNow) {
+      if (toldOfDoubt.size() > MOST_SOURCES) {
+        toldOfDoubt.removeFirst(); // It is told again.
+      }
       return isToldNow ? toldOfDoubt.add(source) : !toldOfDoubt.contains(source);
     }
 
-    synchronized Map<String, OwnWrites> all() {
-      Map<String, OwnWrites> all = new LinkedHashMap<>(bySource);
-      all.put(ANY_SOURCE, shared);
-      all.put(TOKEN, crowdedOutTokens);
-      return all;
+    /** Each source's open writes. It forgets the sources that have none. */
+    synchronized Map<String, Set<TxId>> open(ReplicaStatus now) {
+      Map<String, Set<TxId>> open = new LinkedHashMap<>();
+      bySource.forEach(
+          (source, own) -> {
+            synchronized (own) {
+              PendingWrites.settle(own, now);
+              open.put(source, own.open());
+            }
+          });
+      open.values().removeIf(Set::isEmpty);
+      bySource.keySet().retainAll(open.keySet());
+      return open;
     }
   }
 
@@ -155,7 +169,7 @@ public final class PooledWrites {
   private final Map<Principal, Pool> pools = new ConcurrentHashMap<>();
 
   /** A write for each open request whose reply waits for the disk. */
-  private final Map<OwnWrites, Saving> held = new ConcurrentHashMap<>();
+  private final Set<Held> held = ConcurrentHashMap.newKeySet();
 
   private @Nullable CompletableFuture<Void> nextSave;
 
@@ -174,7 +188,7 @@ public final class PooledWrites {
     Pool pool = pool(identity);
     return new PendingWrites(
         replicaStatus,
-        List.of(connection, pool.of(source), pool.shared),
+        List.of(connection, pool.of(source), pool.of(ANY_SOURCE)),
         pool.recalled,
         new Saving(identity, List.of(source, ANY_SOURCE)));
   }
@@ -182,14 +196,23 @@ public final class PooledWrites {
   /**
    * The same for a request with a token, whose reads neither get nor use up another program's
    * notices. Its write is owed to reads without a token as well, in case the program leaves it out.
+   *
+   * @param noticed the ID of a notice that the program acknowledges
    */
-  PendingWrites ofToken(Principal identity, String source, String token) {
+  PendingWrites ofToken(Principal identity, String token, @Nullable TxId noticed) {
     Pool pool = pool(identity);
-    return new PendingWrites(
-        replicaStatus,
-        List.of(pool.of(TOKEN + token), pool.crowdedOutTokens),
-        pool.recalled,
-        new Saving(identity, List.of(TOKEN + token, source, ANY_SOURCE)));
+    var writes =
+        new PendingWrites(
+            replicaStatus,
+            List.of(pool.of(TOKEN + token), pool.of(TOKEN)),
+            pool.recalled,
+            new Saving(identity, List.of(TOKEN + token, ANY_SOURCE)));
+    if (noticed != null && noticed.equals(file.doubt())) {
+      var _ = pool.isOwedDoubt(TOKEN + token, true);
+    } else if (noticed != null) {
+      writes.acknowledge(noticed);
+    }
+    return writes;
   }
 
   /** A session ends with its connection, so nothing of it is kept here. */
@@ -205,7 +228,7 @@ public final class PooledWrites {
     Pool pool = pool(new Principal(words.get(0), Role.valueOf(words.get(1))));
     for (String word : words.subList(3, words.size())) {
       TxId id = TxId.parse(word);
-      pool.of(words.get(2)).pending(id);
+      pool.add(words.get(2), own -> own.pending(id));
       pool.recalled = id.compareTo(pool.recalled) > 0 ? id : pool.recalled;
     }
   }
@@ -227,11 +250,14 @@ public final class PooledWrites {
     }
     var text = new StringBuilder();
     // These first, as a write joins its pool before its hold ends.
-    held.forEach(
-        (own, by) -> by.sources.forEach(source -> text.append(line(by.identity, source, own))));
+    for (Held write : held) {
+      write.by.sources.forEach(
+          source -> text.append(line(write.by.identity, source, Set.of(write.id))));
+    }
     pools.forEach(
         (identity, pool) ->
-            pool.all().forEach((source, own) -> text.append(line(identity, source, own))));
+            pool.open(replicaStatus.get())
+                .forEach((source, ids) -> text.append(line(identity, source, ids))));
     try {
       file.write(text.toString());
       saved.complete(null);
@@ -240,15 +266,9 @@ public final class PooledWrites {
     }
   }
 
-  private String line(Principal identity, String source, OwnWrites own) {
-    List<String> ids = new ArrayList<>();
-    synchronized (own) {
-      PendingWrites.settle(own, replicaStatus.get());
-      own.open().forEach(id -> ids.add(id.toString()));
-    }
-    return ids.isEmpty()
-        ? ""
-        : String.join(" ", identity.name(), identity.role().name(), source, String.join(" ", ids))
-            + "\n";
+  private static String line(Principal identity, String source, Set<TxId> ids) {
+    return String.join(
+            " ", identity.name(), identity.role().name(), source, Joiner.on(' ').join(ids))
+        + "\n";
   }
 }

@@ -12,7 +12,9 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TxReply;
+import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.WriteReply;
+import io.tidemark.wire.v1.WriteRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -50,8 +52,17 @@ public final class SingleRequest extends ReplyChannel {
     if (request.hasWrite() || request.hasRevoke()) {
       single.deadline = callContext.mailbox().postLater(single::giveUp, WRITE_DEADLINE.toNanos());
     }
-    handler.accept(single, request);
+    handler.accept(single, single.withSafeWait(request));
     return single.answer;
+  }
+
+  private Request withSafeWait(Request request) {
+    WriteRequest write = request.getWrite();
+    return write.getWait() != Wait.WAIT_PENDING
+            || write.getUntracked()
+            || callContext.pendingWrites().mayAnswerPending()
+        ? request
+        : request.toBuilder().setWrite(write.toBuilder().setWait(Wait.WAIT_COMMITTED)).build();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidemark.server.front.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -190,7 +191,7 @@ class PooledWritesTest {
   }
 
   @Test
-  void aSourceThatIsCrowdedOutStillHasTheIdentitysNotice() {
+  void readersCrowdOutNoNotice() {
     write("1.12");
     for (int i = 0; i < PooledWrites.MOST_SOURCES; i++) {
       assertThat(read("1@10.0.1." + i)).isEqualTo("ok");
@@ -207,42 +208,80 @@ class PooledWritesTest {
     assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
     restart();
 
-    assertThat(read(pooled.ofToken(BANK, THERE, "writer"))).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(read(withToken("writer"))).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(readHavingNoticed("writer", "1.12")).isEqualTo("ok");
+  }
+
+  @Test
+  void onlyAProgramWithATokenMayBeToldPending() {
+    assertThat(request(HERE).mayAnswerPending()).isFalse();
+    assertThat(withToken("writer").mayAnswerPending()).isTrue();
+  }
+
+  @Test
+  void aTokensNoticeComesAgainUntilItIsAcknowledged() {
+    write(withToken("writer"), "1.12");
+    assertThat(readHavingNoticed("writer", "1.12")).as("too early to count").isEqualTo("ok");
+    rollBack();
+    var failure = Wire.failure(ReplicaStatus.rolledBack(TxId.parse("1.12")));
+    withToken("writer").observe(Reply.newBuilder().setFailure(failure).build());
+
+    assertThat(read(withToken("writer"))).isEqualTo("ROLLED_BACK 1.12");
+    restart();
+    assertThat(read(withToken("writer"))).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(readHavingNoticed("writer", "1.12")).isEqualTo("ok");
+    restart();
     assertThat(read(withToken("writer"))).isEqualTo("ok");
   }
 
   @Test
-  void programsWithoutATokenShareOneNoticeThatNoTokenTakes() {
-    write("1.12");
-    rollBack();
-
-    assertThat(read(withToken("other"))).isEqualTo("ok");
-    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
-    assertThat(read(HERE)).isEqualTo("ok");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aTokenThatIsCrowdedOutDuringOrAfterItsWriteIsStillTold(boolean during) {
-    PendingWrites request = withToken("writer");
-    if (!during) {
-      write(request, "1.12");
-    }
-    for (int i = 0; i < PooledWrites.MOST_SOURCES; i++) {
-      assertThat(read(withToken("other-" + i))).isEqualTo("ok");
-    }
-    if (during) {
-      write(request, "1.12");
-    }
-    write("1.13");
+  void soDoesTheNoticeOfDamage() {
+    write(withToken("writer"), "1.12");
+    damage("pending-0");
+    damage("pending-1");
     restart();
     rollBack();
 
-    assertThat(read(withToken("writer"))).isEqualTo("ROLLED_BACK 1.12");
+    String notice = read(withToken("writer"));
+
+    assertThat(readHavingNoticed("writer", "0.1")).isEqualTo(notice).startsWith("ROLLED_BACK");
+    assertThat(readHavingNoticed("writer", notice.replace("ROLLED_BACK ", ""))).isEqualTo("ok");
+  }
+
+  @Test
+  void aReadAfterAnOlderIdWaitsForTheWriteAfterARestart() {
+    write(withToken("writer"), "1.8");
+    restart();
+    replicaStatus = at(FIRST, "1.5", "1.7");
+    var options = ReadOptions.newBuilder().setAfter(Wire.version(TxId.parse("1.5"))).build();
+
+    assertThatThrownBy(() -> withToken("writer").requireIn(replicaStatus.applied(), options, true))
+        .hasMessageContaining("does not have your write 1.8");
+  }
+
+  @Test
+  void beyondTheBoundNoTokenIsForgottenAndNoNewOneIsToldPending() {
+    for (int i = 1; i < PooledWrites.MOST_SOURCES; i++) {
+      assertThat(withToken("t" + i).mayAnswerPending()).isTrue();
+      write(withToken("t" + i), "1." + (10 + i));
+    }
+    restart();
+    rollBack();
+    assertThat(withToken("late").mayAnswerPending()).isFalse();
+
+    for (int i = 1; i < PooledWrites.MOST_SOURCES; i++) {
+      assertThat(read(withToken("t" + i))).isEqualTo("ROLLED_BACK 1." + (10 + i));
+      assertThat(readHavingNoticed("t" + i, "1." + (10 + i))).isEqualTo("ok");
+      assertThat(withToken("late").mayAnswerPending()).isTrue();
+    }
+  }
+
+  private String readHavingNoticed(String token, String id) {
+    return read(pooled.ofToken(BANK, token, TxId.parse(id)));
   }
 
   private PendingWrites withToken(String token) {
-    return pooled.ofToken(BANK, HERE, token);
+    return pooled.ofToken(BANK, token, null);
   }
 
   private PooledWrites start() {

@@ -72,6 +72,7 @@ final class Stranding {
             .setPut(ByteString.copyFromUtf8("doomed"));
     return WriteRequest.newBuilder()
         .setWait(Wait.WAIT_PENDING)
+        .setUntracked(true)
         .setCommit(Commit.newBuilder().addMutations(put))
         .build();
   }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.MetadataUtils;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
@@ -17,12 +19,16 @@ import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
 import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.WriteRequest;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -36,6 +42,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ExtendWith(Rig.Shared.class)
 @Timeout(180)
 class CutOffIT {
+  private static final String TOKEN = "Tidemark-Client";
+  private static final String NOTICED = "Tidemark-Noticed";
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Duration RIGHTS_LAST = Duration.ofSeconds(10);
 
@@ -60,8 +68,13 @@ class CutOffIT {
 
     rig.cluster.network().partition(List.of(old));
     var waiting = CompletableFuture.supplyAsync(() -> bystander.put("/v1/kv/cut/other", "lost"));
-    Answer pending = writer.put("/v1/kv/cut/k?wait=pending", "lost");
-    if (pending.code() != 200 || !takesAsPending(unary, session, lost)) {
+    String token = UUID.randomUUID().toString();
+    var named = new Metadata();
+    named.put(Metadata.Key.of(TOKEN, Metadata.ASCII_STRING_MARSHALLER), token + "-unary");
+    var naming = MetadataUtils.newAttachHeadersInterceptor(named);
+    Answer pending = putPending(writer, "/v1/kv/cut/k", token);
+    if (pending.code() != 200
+        || !takesAsPending(unary.stub().withInterceptors(naming), session, lost)) {
       var _ = waiting.join();
       return false;
     }
@@ -92,13 +105,17 @@ class CutOffIT {
     await().atMost(PATIENCE).until(() -> bystander.get(tx).text("status").equals("Invalid"));
     await().atMost(PATIENCE).until(() -> rig.probe(old, "/readyz").code() == 200);
 
-    Answer told = writer.get("/v1/kv/cut/k");
+    Answer told = writer.send("GET", "/v1/kv/cut/k", "", TOKEN, token);
     assertThat(told.text("error")).isEqualTo("ROLLED_BACK");
     assertThat(told.text("txid")).isEqualTo(pending.text("txid"));
-    assertThat(writer.get("/v1/kv/cut/k").ok().value()).isEqualTo("before");
-    assertThatThrownBy(() -> unary.stub().get(read.getGet())).hasMessageContaining("ABORTED");
-    assertThat(unary.stub().get(read.getGet()).getValues(0).getValue().toStringUtf8())
+    assertThat(read(writer, "/v1/kv/cut/k", TOKEN, token, NOTICED, told.text("txid")).ok().value())
         .isEqualTo("before");
+    assertTold(writer.get("/v1/kv/cut/k"), pending.text("txid"));
+    assertThat(writer.get("/v1/kv/cut/k").ok().value()).isEqualTo("before");
+    var stub = unary.stub().withInterceptors(naming);
+    assertThatThrownBy(() -> stub.get(read.getGet())).hasMessageContaining("ABORTED");
+    named.put(Metadata.Key.of(NOTICED, Metadata.ASCII_STRING_MARSHALLER), told.text("txid"));
+    assertThat(stub.get(read.getGet()).getValues(0).getValue().toStringUtf8()).isEqualTo("before");
     assertThat(session.ask(read).getFailure().getCode()).isEqualTo("ROLLED_BACK");
     assertThat(session.ask(read).hasGet()).isTrue();
     assertThat(majority.get("/v1/kv/cut/k?after=" + pending.text("txid")).code()).isEqualTo(409);
@@ -107,10 +124,10 @@ class CutOffIT {
     return true;
   }
 
-  private static boolean takesAsPending(Grpc unary, Grpc session, WriteRequest write)
-      throws Exception {
+  private static boolean takesAsPending(
+      TidemarkBlockingStub unary, Grpc session, WriteRequest write) throws Exception {
     try {
-      assertThat(unary.stub().write(write).getStatus()).isEqualTo(Status.STATUS_PENDING);
+      assertThat(unary.write(write).getStatus()).isEqualTo(Status.STATUS_PENDING);
     } catch (StatusRuntimeException refused) {
       return false;
     }
@@ -136,16 +153,34 @@ class CutOffIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt(boolean askerFirst, Rig rig)
-      throws Exception {
-    rig.untilJudged(take -> judgeLostWrites(rig, "pooled-" + askerFirst + take, askerFirst));
+  @Test
+  void onlyTheNoticeOfALostWriteLetsLaterReadsGoOnWithoutIt(Rig rig) throws Exception {
+    rig.untilJudged(take -> judgeLostWrites(rig, "pooled-" + take));
   }
 
   @Test
-  void theNoticeOfALostWriteOutlastsARestartOfItsNode(Rig rig) throws Exception {
-    rig.untilJudged(take -> judgeARestart(rig, "restarted-" + take));
+  void aCallerWithoutATokenIsNeverToldPending(Rig rig) throws Exception {
+    String old = rig.leader();
+    Https writer = rig.https(old, rig.admin());
+    WriteRequest write = SessionIT.put("nameless", "k", "v").setWait(Wait.WAIT_PENDING).build();
+    assertThat(rig.grpc(old, rig.admin()).stub().write(write).getStatus())
+        .isEqualTo(Status.STATUS_COMMITTED);
+    assertThat(writer.put("/v1/kv/nameless/k?wait=pending", "v").text("status"))
+        .isEqualTo("Committed");
+
+    rig.cluster.network().partition(List.of(old));
+    var answer =
+        CompletableFuture.supplyAsync(() -> writer.put("/v1/kv/nameless/k?wait=pending", "lost"));
+    rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
+    rig.cluster.network().heal();
+
+    assertThat(answer.join().text("status")).isNotEqualTo("Pending");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theNoticeOfALostWriteOutlastsARestartOfItsNode(boolean damaged, Rig rig) throws Exception {
+    rig.untilJudged(take -> judgeARestart(rig, "restarted-" + damaged + take, damaged));
   }
 
   @Test
@@ -178,55 +213,74 @@ class CutOffIT {
     assertThat(readAs.apply("other").ok().value()).isEqualTo("before");
     assertTold(read(proxy, path), lost.text("txid"));
     assertTold(readAs.apply("writer"), lost.text("txid"));
+    assertTold(readAs.apply("writer"), lost.text("txid"));
+    assertThat(read(proxy, path, TOKEN, "writer", NOTICED, "yes").code()).isEqualTo(400);
+    read(proxy, path, TOKEN, "writer", NOTICED, lost.text("txid")).ok();
     assertThat(readAs.apply("writer").ok().value()).isEqualTo("before");
     assertThat(readAs.apply("two words").text("message")).contains("Tidemark-Client");
     return true;
   }
 
-  private static boolean judgeARestart(Rig rig, String name) throws Exception {
+  private static boolean judgeARestart(Rig rig, String name, boolean damaged) throws Exception {
     var bank = rig.member(name);
     String path = "/v1/kv/notices/" + name + "/k";
     String old = rig.leader();
     Https writer = rig.https(old, bank);
     writer.put(path, "before").ok();
     rig.cluster.network().partition(List.of(old));
-    Answer lost = writer.put(path + "?wait=pending", "lost");
+    Answer lost = putPending(writer, path, "writer");
     if (lost.code() != 200) {
       return false;
     }
 
     rig.cluster.process(old).kill();
+    List<Path> lists =
+        Stream.of("pending-0", "pending-1")
+            .map(Path.of(rig.cluster.file().node(old).data())::resolve)
+            .toList();
+    for (Path list : damaged ? lists : List.<Path>of()) {
+      byte[] bytes = Files.readAllBytes(list);
+      bytes[20] ^= 1;
+      Files.write(list, bytes);
+    }
     rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
     rig.cluster.network().heal();
     rig.cluster.start(List.of(old));
     rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
 
     Https reader = rig.https(old, bank);
-    Answer told = await().atMost(PATIENCE).until(() -> reader.get(path), got -> got.code() != 503);
+    Answer told =
+        await()
+            .atMost(PATIENCE)
+            .until(() -> reader.send("GET", path, "", TOKEN, "writer"), got -> got.code() != 503);
     assertThat(told.code()).isEqualTo(409);
-    assertThat(told.text("txid")).isEqualTo(lost.text("txid"));
-    assertThat(read(reader, path).ok().value()).isEqualTo("before");
+    assertThat(told.text("txid")).matches(damaged ? "0[.]\\d+" : lost.text("txid"));
+    assertThat(read(reader, path, TOKEN, "writer", NOTICED, told.text("txid")).ok().value())
+        .isEqualTo("before");
+    if (damaged) { // Other tests share the node, and expect no such notice.
+      rig.cluster.process(old).stop();
+      for (Path list : lists) {
+        Files.delete(list);
+      }
+      rig.cluster.start(List.of(old));
+    }
     return true;
   }
 
-  private static boolean judgeLostWrites(Rig rig, String name, boolean askerFirst)
-      throws Exception {
+  private static boolean judgeLostWrites(Rig rig, String name) throws Exception {
     String old = rig.leader();
     var bank = rig.member(name);
-    Https asker = rig.https(old, bank);
-    Https namer = rig.https(old, bank);
-    Https pooled = rig.https(old, bank);
+    Https writer = rig.https(old, bank);
     String path = "/v1/kv/notices/" + name + "/k";
-    String older = asker.put(path, "before").ok().text("txid");
-    for (Https each : List.of(asker, namer, pooled)) {
-      each.put(path + "-warm?wait=pending", "v").ok();
-      each.put(path + "-warm", "v").ok();
-    }
+    String older = writer.put(path, "before").ok().text("txid");
+    putPending(writer, path + "-warm", "pooled").ok();
+    writer.put(path + "-warm", "v").ok();
 
     rig.cluster.network().partition(List.of(old));
+    List<String> tokens = List.of("pooled", "asker", "asker", "namer");
     var lost =
-        Stream.of(pooled, asker, asker, namer)
-            .map(each -> each.put(path + "?wait=pending", "lost"))
+        tokens.stream()
+            .map(token -> putPending(writer, path, token))
             .takeWhile(answer -> answer.code() == 200)
             .map(answer -> answer.text("txid"))
             .toList();
@@ -238,29 +292,31 @@ class CutOffIT {
     rig.cluster.nodes().awaitHealthy(rig.cluster.file().names());
     await()
         .atMost(PATIENCE)
-        .until(() -> asker.get("/v1/tx/" + lost.get(2)).text("status").equals("Invalid"));
+        .until(
+            () ->
+                read(writer, "/v1/tx/" + lost.get(2), TOKEN, "asker")
+                    .text("status")
+                    .equals("Invalid"));
 
-    assertThat(asker.get("/v1/tx/0.0").code()).isEqualTo(404);
-    if (askerFirst) {
-      // The pool's first loss speaks for the connection's own, and one error serves both.
-      assertTold(read(asker, path), lost.getFirst());
-      assertThat(read(asker, path).ok().value()).isEqualTo("before");
-      assertThat(read(rig.https(old, bank), path).ok().value()).isEqualTo("before");
-      assertTold(read(namer, path + "?after=" + older), lost.get(3));
-    } else {
-      assertTold(read(namer, path + "?after=" + older), lost.get(3));
-      assertTold(read(rig.https(old, bank), path), lost.getFirst());
-      assertTold(read(asker, path), lost.get(1));
-    }
-    assertTold(read(pooled, path), lost.getFirst());
-    for (Https each : List.of(asker, namer, pooled, rig.https(old, bank))) {
-      assertThat(read(each, path).ok().value()).isEqualTo("before");
+    assertThat(writer.get("/v1/tx/0.0").code()).isEqualTo(404);
+    assertTold(read(writer, path + "?after=" + older, TOKEN, "namer"), lost.get(3));
+    assertTold(read(writer, path, TOKEN, "asker", NOTICED, lost.get(2)), lost.get(1));
+    for (String token : List.of("pooled", "asker", "namer")) {
+      String first = lost.get(tokens.indexOf(token));
+      assertTold(read(writer, path, TOKEN, token), first);
+      assertTold(read(rig.https(old, bank), path, TOKEN, token), first);
+      assertThat(read(writer, path, TOKEN, token, NOTICED, first).ok().value()).isEqualTo("before");
+      assertThat(read(rig.https(old, bank), path, TOKEN, token).ok().value()).isEqualTo("before");
     }
     return true;
   }
 
-  private static Answer read(Https member, String target) {
-    return Https.withRecentRights(() -> member.get(target));
+  private static Answer putPending(Https caller, String path, String token) {
+    return caller.send("PUT", path + "?wait=pending", "lost", TOKEN, token);
+  }
+
+  private static Answer read(Https member, String target, String... headers) {
+    return Https.withRecentRights(() -> member.send("GET", target, "", headers));
   }
 
   private static void assertTold(Answer answer, String lost) {

@@ -87,7 +87,10 @@ class HttpsIT {
   void aFollowerShowsAPendingWriteAsSoonAsItHasAnsweredIt() throws Exception {
     Https otherConnection = rig.https(rig.follower(), rig.admin());
     for (int i = 0; i < 20; i++) {
-      String txid = node.put("/v1/kv/own/k?wait=pending", "v" + i).ok().text("txid");
+      String txid =
+          node.send("PUT", "/v1/kv/own/k?wait=pending", "v" + i, "Tidemark-Client", "own")
+              .ok()
+              .text("txid");
 
       assertThat(otherConnection.get("/v1/kv/own/k").ok().value()).isEqualTo("v" + i);
       assertThat(node.get("/v1/tx/" + txid + "?wait=final").text("status")).isEqualTo("Committed");

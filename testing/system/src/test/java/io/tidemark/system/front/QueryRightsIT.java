@@ -86,7 +86,8 @@ class QueryRightsIT {
     rig.cluster.network().partition(List.of(old));
     try {
       String drop = json("{'table': '%s'}").formatted(table);
-      if (admin.post("/v1/call/sys.drop?wait=pending", drop).code() != 200) {
+      if (admin.post("/v1/call/sys.drop?wait=pending", drop, "Tidemark-Client", "dropper").code()
+          != 200) {
         return false;
       }
       // Once the lease has ended, this is refused for that reason.
@@ -116,7 +117,7 @@ class QueryRightsIT {
     rig.cluster.network().partition(List.of(old));
     try {
       String grant = json("{'grantee': '%s', 'level': 'read'}").formatted(name);
-      if (owner.post(GRANT + "?wait=pending", grant).code() != 200) {
+      if (owner.post(GRANT + "?wait=pending", grant, "Tidemark-Client", "granter").code() != 200) {
         return false;
       }
       Https.Answer answer = grantee.post(target, account);

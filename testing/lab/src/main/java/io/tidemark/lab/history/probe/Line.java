@@ -1,8 +1,10 @@
 package io.tidemark.lab.history.probe;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.ClientInterceptor;
 import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.MetadataUtils;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Nodes;
 import io.tidemark.api.ErrorCode;
@@ -68,7 +70,7 @@ public final class Line {
             .build();
     long start = history.now();
     try {
-      WriteReply reply = stub().write(message);
+      WriteReply reply = stub().withInterceptors(asProbe()).write(message);
       return add(
           new Event.Issued(
               history.since(node, start),
@@ -231,5 +233,12 @@ public final class Line {
   private static @Nullable Failure failure(StatusRuntimeException e) {
     Metadata trailers = e.getTrailers();
     return trailers == null ? null : trailers.get(Wire.FAILURE_TRAILER);
+  }
+
+  /** A write needs a token to be answered as Pending. Reads go without, and share one notice. */
+  private static ClientInterceptor asProbe() {
+    var headers = new Metadata();
+    headers.put(Metadata.Key.of("tidemark-client", Metadata.ASCII_STRING_MARSHALLER), "probe");
+    return MetadataUtils.newAttachHeadersInterceptor(headers);
   }
 }
