@@ -41,6 +41,10 @@ public final class Catalog implements Catalogs {
   private final Map<String, List<EventType>> events = new HashMap<>();
   private final Set<String> expected = new HashSet<>();
   private final Set<String> audited = new HashSet<>();
+  private final TablePast past = new TablePast();
+
+  /** Why each of these plain tables takes no write now. */
+  private final Map<String, String> closed = new HashMap<>();
 
   /** Why each of these cannot be used here and now. */
   private final Map<String, String> withheldTables = new HashMap<>();
@@ -90,6 +94,15 @@ public final class Catalog implements Catalogs {
     /** A plain table that an application is about to declare, and that takes no raw writes. */
     public void expect(String table) {
       catalog.expected.add(table);
+    }
+
+    /** Makes every write to a plain table {@code UNAVAILABLE}. */
+    public void close(String table, String reason) {
+      catalog.closed.put(table, reason);
+    }
+
+    public TablePast past() {
+      return catalog.past;
     }
 
     /** Makes every use of the table {@code UNAVAILABLE}. The first reason given stands. */
@@ -149,7 +162,13 @@ public final class Catalog implements Catalogs {
       return new StoredTable(unreadable(Table.RESTATED));
     }
     Table plain = Table.of(name, Table.Layout.LARGE);
-    return new StoredTable(isSystem(name) ? unreadable(plain) : plain);
+    var stored = new StoredTable(isSystem(name) ? unreadable(plain) : plain);
+    String whyClosed = closed.get(name);
+    return whyClosed == null ? stored : stored.withoutWrites(whyClosed);
+  }
+
+  public TablePast past() {
+    return past;
   }
 
   /** The table as the catalog has it. One that is stored otherwise than it says is refused. */
@@ -257,7 +276,7 @@ public final class Catalog implements Catalogs {
     return !isSystem(undeclared) && !retired.containsKey(undeclared);
   }
 
-  private static Table unreadable(Table table) {
+  static Table unreadable(Table table) {
     return table.readableBy((_, _, _) -> false);
   }
 

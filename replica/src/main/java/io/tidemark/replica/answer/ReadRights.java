@@ -14,6 +14,8 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.TablePast;
+import io.tidemark.store.engine.Revision;
 import io.tidemark.store.rights.Rights;
 import io.tidemark.store.rights.RuleReader;
 import java.util.List;
@@ -32,6 +34,9 @@ public final class ReadRights implements Reader, AutoCloseable {
   private final Principal caller;
   private final ReadSources sources;
   private final TxId watermark;
+
+  /** Null if the rights are for any committed data. */
+  private @Nullable Snapshot data;
 
   /** The data, if it is not committed yet. */
   private @Nullable Snapshot uncommitted;
@@ -69,6 +74,7 @@ public final class ReadRights implements Reader, AutoCloseable {
   public static ReadRights to(Snapshot data, CertifiedCaller caller, ReadSources sources) {
     var access = new ReadRights(caller, sources);
     sources.revocations().check(caller, data.version(), () -> data, access.watermark);
+    access.data = data;
     access.uncommitted = data.version().seqno() > access.watermark.seqno() ? data : null;
     return access;
   }
@@ -96,7 +102,11 @@ public final class ReadRights implements Reader, AutoCloseable {
   public Index index(String table, String name) {
     Catalog pending = pendingCatalog();
     if (pending == null) {
-      return catalog().index(table, name);
+      Table then = data == null ? catalog().table(table) : catalog().table(table, data);
+      return then.indexes().stream()
+          .filter(index -> index.name().equals(name))
+          .findAny()
+          .orElseGet(() -> catalog().index(table, name));
     }
     Index next = pending.index(table, name);
     ReadRule rule =
@@ -130,6 +140,16 @@ public final class ReadRights implements Reader, AutoCloseable {
 
   public void requireKey(Table table, Bytes key) {
     require(table.readRule(), key, "key", table.name());
+  }
+
+  /** Those of a key's changes, newest first, that are not hidden by a rule of their own time. */
+  public List<Revision> shown(Table table, Bytes key, List<Revision> revisions) {
+    TablePast.Earlier earlier = catalog().latest().past().earlier(table.name());
+    return earlier == null || allows(earlier.table().readRule(), key)
+        ? revisions
+        : revisions.stream()
+            .filter(each -> each.version().seqno() > earlier.throughSeqno())
+            .toList();
   }
 
   public void requireRange(Table table, KeyRange range) {

@@ -1,5 +1,6 @@
 package io.tidemark.replica.feed;
 
+import com.google.common.collect.Range;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -15,6 +16,7 @@ import io.tidemark.replica.tail.LoggedTransaction;
 import io.tidemark.replica.tail.Selection;
 import io.tidemark.replica.tail.Viewer;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.TablePast;
 import io.tidemark.store.app.TableDrop;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.txn.Outcome;
@@ -89,7 +91,7 @@ final class ChangePages implements FeedPages<FeedPage> {
     List<LoggedRow> rows = new ArrayList<>();
     for (String table : span.tablesAfter(after)) {
       if (selection.has(table)) {
-        rows.addAll(sight.rows(span, followed(table, access)));
+        rows.addAll(rowsOf(table, span, after, sight, access));
       }
     }
     rows.removeIf(row -> !row.follows(after));
@@ -156,14 +158,33 @@ final class ChangePages implements FeedPages<FeedPage> {
     return described;
   }
 
-  /** A feed cannot come back to what it leaves out, so a plain table keeps its rule in a drop. */
-  private Table followed(String name, ReadRights access) {
+  /**
+   * Each row goes by the rule of whoever had the table when it was written. A feed cannot come back
+   * to what it leaves out. So a plain table keeps its rule in a drop, and a feed that names a
+   * closed table stops before its rows.
+   */
+  private List<LoggedRow> rowsOf(
+      String table, DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
     Catalog catalog = access.catalog().latest();
-    return !reader.readsEverything()
-            && catalog.isRetired(name)
-            && TableDrop.closesPlain(name, access.committed())
-        ? Table.of(name, Table.Layout.LARGE)
-        : catalog.table(name);
+    Table declared = catalog.table(table);
+    Range<Long> own = Range.greaterThan(catalog.past().ownAfter(table));
+    if (!reader.readsEverything() && catalog.isRetired(table)) {
+      if (TableDrop.closesPlain(table, access.committed())) {
+        return sight.rows(span, Table.of(table, Table.Layout.LARGE), Range.all());
+      }
+      if (!selection.allTables()
+          && span.rowsOf(table, own).stream().anyMatch(row -> row.follows(after))) {
+        throw TidemarkException.forbidden(
+            "%s may not read table %s while no active application declares it. The feed can go on from the same place once one does, or without that table"
+                .formatted(reader.name(), table));
+      }
+    }
+    List<LoggedRow> rows = new ArrayList<>(sight.rows(span, declared, own));
+    TablePast.Earlier earlier = catalog.past().earlier(table);
+    if (earlier != null && after.passedSeqno() < earlier.throughSeqno()) {
+      rows.addAll(sight.rows(span, earlier.table(), Range.atMost(earlier.throughSeqno())));
+    }
+    return rows;
   }
 
   private static Change.Builder change(LoggedRow row) {

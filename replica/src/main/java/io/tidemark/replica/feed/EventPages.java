@@ -2,6 +2,7 @@ package io.tidemark.replica.feed;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Range;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.EventType;
@@ -12,11 +13,14 @@ import io.tidemark.replica.tail.LoggedEvent;
 import io.tidemark.replica.tail.LoggedRow;
 import io.tidemark.replica.tail.Selection;
 import io.tidemark.replica.tail.Viewer;
+import io.tidemark.store.TablePast;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.wire.v1.EventPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The pages of one application's events, as one reader may see them. */
 final class EventPages implements FeedPages<EventPage> {
@@ -41,7 +45,10 @@ final class EventPages implements FeedPages<EventPage> {
   @Override
   public Selection selection(ReadRights access) {
     return Selection.rowsOf(
-        types(access).stream().map(type -> type.table().name()).collect(toSet()));
+        Stream.concat(
+                types(access).stream().map(type -> type.table().name()),
+                silenced(access).map(TablePast.Former::table))
+            .collect(toSet()));
   }
 
   @Override
@@ -49,7 +56,17 @@ final class EventPages implements FeedPages<EventPage> {
       DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
     try {
       List<LoggedEvent> events = new ArrayList<>();
-      types(access).forEach(type -> events.addAll(sight.events(span, type)));
+      TablePast past = access.catalog().latest().past();
+      for (EventType type : types(access)) {
+        events.addAll(
+            sight.events(span, type, Range.greaterThan(past.ownAfter(type.table().name()))));
+      }
+      for (TablePast.Former former : silenced(access).toList()) {
+        Range<Long> seqnos = Range.openClosed(past.ownAfter(former.table()), former.throughSeqno());
+        if (span.rowsOf(former.table(), seqnos).stream().anyMatch(row -> row.follows(after))) {
+          events.addAll(sight.events(span, typeOf(former), seqnos));
+        }
+      }
       events.sort(LOG_ORDER);
       for (LoggedEvent event : events) {
         if (event.row().follows(after)) {
@@ -86,6 +103,30 @@ final class EventPages implements FeedPages<EventPage> {
     page = EventPage.newBuilder();
     bytes = 0;
     return built;
+  }
+
+  /** The tables of which an earlier version made events, and the active one makes none. */
+  private Stream<TablePast.Former> silenced(ReadRights access) {
+    TablePast past = access.catalog().latest().past();
+    return past.silencedBy(application).stream()
+        .filter(former -> past.ownAfter(former.table()) < former.throughSeqno())
+        .filter(former -> typeOf(former.table(), types(access)).isEmpty());
+  }
+
+  private EventType typeOf(TablePast.Former former) {
+    return former
+        .code()
+        .get()
+        .flatMap(code -> typeOf(former.table(), code.events()))
+        .orElseThrow(
+            () ->
+                TidemarkException.unavailable(
+                    "the events of table %s need version %s of %s, which this node no longer holds"
+                        .formatted(former.table(), former.version(), application)));
+  }
+
+  private static Optional<EventType> typeOf(String table, List<EventType> types) {
+    return types.stream().filter(type -> type.table().name().equals(table)).findAny();
   }
 
   private List<EventType> types(ReadRights access) {

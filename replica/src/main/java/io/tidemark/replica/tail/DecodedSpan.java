@@ -1,5 +1,6 @@
 package io.tidemark.replica.tail;
 
+import com.google.common.collect.Range;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
@@ -36,6 +37,9 @@ public final class DecodedSpan {
   /** A table that the span wrote, with its rows if it is selected. */
   private record Written(String table, @Nullable List<LoggedRow> rows) {}
 
+  /** A table or a type of event, for the rows with these sequence numbers. */
+  private record During<T>(T what, Range<Long> seqnos) {}
+
   /** Stands for indexes, request IDs and the ledger's time, which no feed shows. */
   private static final Written NO_TABLE = new Written("", null);
 
@@ -51,8 +55,9 @@ public final class DecodedSpan {
   private final Map<String, Written> written = new HashMap<>();
   private final List<LoggedTransaction> calls = new ArrayList<>();
   private final Map<Principal, List<LoggedTransaction>> callsByCaller = new HashMap<>();
-  private final Map<Table, Routed<LoggedRow>> routedRows = new ConcurrentHashMap<>();
-  private final Map<EventType, Routed<LoggedEvent>> routedEvents = new ConcurrentHashMap<>();
+  private final Map<During<Table>, Routed<LoggedRow>> routedRows = new ConcurrentHashMap<>();
+  private final Map<During<EventType>, Routed<LoggedEvent>> routedEvents =
+      new ConcurrentHashMap<>();
 
   private DecodedSpan(
       long afterSeqno, List<TxBatch> batches, Selection selection, OwnerNumbers owners) {
@@ -147,20 +152,20 @@ public final class DecodedSpan {
     return logBytes;
   }
 
-  Routed<LoggedRow> rows(Table table) {
+  Routed<LoggedRow> rows(Table table, Range<Long> seqnos) {
     return routeOnce(
         routedRows,
-        table,
-        () -> new Routed<>(rowsOf(table), table.readRule(), LoggedRow::key, owners));
+        new During<>(table, seqnos),
+        () -> new Routed<>(rowsOf(table.name(), seqnos), table.readRule(), LoggedRow::key, owners));
   }
 
-  Routed<LoggedEvent> events(EventType type) {
+  Routed<LoggedEvent> events(EventType type, Range<Long> seqnos) {
     return routeOnce(
         routedEvents,
-        type,
+        new During<>(type, seqnos),
         () -> {
           List<LoggedEvent> events = new ArrayList<>();
-          for (LoggedRow row : rowsOf(type.table())) {
+          for (LoggedRow row : rowsOf(type.table().name(), seqnos)) {
             LoggedEvent event = LoggedEvent.of(type, row);
             if (event != null) {
               events.add(event);
@@ -183,9 +188,14 @@ public final class DecodedSpan {
     }
   }
 
-  private List<LoggedRow> rowsOf(Table table) {
-    Written found = written.get(table.name());
-    return found == null ? List.of() : Objects.requireNonNull(found.rows, "it was not selected");
+  /** A selected table's rows with these sequence numbers, whoever may read them. */
+  public List<LoggedRow> rowsOf(String table, Range<Long> seqnos) {
+    Written found = written.get(table);
+    List<LoggedRow> rows =
+        found == null ? List.of() : Objects.requireNonNull(found.rows, "it was not selected");
+    return seqnos.contains(afterSeqno + 1) && seqnos.contains(through.seqno())
+        ? rows
+        : rows.stream().filter(row -> seqnos.contains(row.seqno())).toList();
   }
 
   private void decode(BatchReader batch, long term) {

@@ -1,5 +1,6 @@
 package io.tidemark.replica.tail;
 
+import com.google.common.collect.Range;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
@@ -88,15 +89,17 @@ public final class Viewer {
       return caller;
     }
 
-    /** The span's writes to the table that the caller may read, in order. */
-    public List<LoggedRow> rows(DecodedSpan span, Table table) {
-      return span.rows(table).visibleTo(this);
+    /**
+     * The span's writes to the table at these sequence numbers that the caller may read, in order.
+     */
+    public List<LoggedRow> rows(DecodedSpan span, Table table, Range<Long> seqnos) {
+      return span.rows(table, seqnos).visibleTo(this);
     }
 
-    /** The span's events of this type that the caller may see, in order. */
-    public List<LoggedEvent> events(DecodedSpan span, EventType type) {
+    /** Likewise for the events of a type. */
+    public List<LoggedEvent> events(DecodedSpan span, EventType type, Range<Long> seqnos) {
       return span.written().contains(type.table().name())
-          ? span.events(type).visibleTo(this)
+          ? span.events(type, seqnos).visibleTo(this)
           : List.of();
     }
 

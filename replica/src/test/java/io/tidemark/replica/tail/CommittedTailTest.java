@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Range;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
@@ -212,7 +213,7 @@ class CommittedTailTest {
 
     var sight =
         new Viewer(new Principal("north", Role.MEMBER)).lookAt(spans, grants, log.entries.size());
-    assertThat(sight.events(spans.getFirst(), type))
+    assertThat(sight.events(spans.getFirst(), type, Range.all()))
         .filteredOn(event -> event.row().follows(FeedPosition.parse("1.1.1")))
         .map(event -> event.message().getJson().toStringUtf8())
         .containsExactly(
@@ -240,7 +241,7 @@ class CommittedTailTest {
     List<DecodedSpan> spans = requireNonNull(tail.after(after, WANTED));
     Viewer.Sight sight = viewer.lookAt(spans, grants, log.entries.size());
     return spans.stream()
-        .flatMap(span -> sight.rows(span, PAYMENTS).stream())
+        .flatMap(span -> sight.rows(span, PAYMENTS, Range.all()).stream())
         .map(row -> row.key().asUtf8())
         .toList();
   }

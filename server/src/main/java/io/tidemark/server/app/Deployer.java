@@ -28,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +49,7 @@ public final class Deployer {
   private static final String STORING = "storing";
 
   /** A step can only fall due when one of these changes, as every cause writes a setting. */
-  private record Basis(long term, long settingsSince, Census census) {}
+  private record Basis(long term, long settingsSince, Census census, boolean isClusterUpgraded) {}
 
   private record Heard(HeldVersions holdings, long nanos) {}
 
@@ -57,6 +58,7 @@ public final class Deployer {
   private final DeployedCatalogs catalogs;
   private final Upgrades upgrades;
   private final ReplicaService replica;
+  private final BooleanSupplier isClusterUpgraded;
   private final Runnable onStepDone;
   private final long startNanos;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
@@ -70,12 +72,14 @@ public final class Deployer {
       Store store,
       DeployedCatalogs catalogs,
       ReplicaService replica,
+      BooleanSupplier isClusterUpgraded,
       Runnable onStepDone,
       long nowNanos) {
     this.self = self;
     this.store = store;
     this.catalogs = catalogs;
-    this.upgrades = new Upgrades(catalogs, false);
+    this.upgrades = new Upgrades(catalogs, false, isClusterUpgraded);
+    this.isClusterUpgraded = isClusterUpgraded;
     this.replica = replica;
     this.onStepDone = onStepDone;
     this.startNanos = nowNanos;
@@ -128,7 +132,14 @@ public final class Deployer {
       if (stores != null || running.contains(STORING)) {
         return;
       }
-      due = dueSteps(head, new Basis(replicaStatus.term(), head.settingsSince(), census));
+      due =
+          dueSteps(
+              head,
+              new Basis(
+                  replicaStatus.term(),
+                  head.settingsSince(),
+                  census,
+                  isClusterUpgraded.getAsBoolean()));
     }
     due.stream().filter(step -> !running.contains(step.name())).forEach(this::take);
     if (due.isEmpty() && running.isEmpty() && nowNanos - nextHandoverNanos >= 0) {

@@ -153,6 +153,13 @@ public final class JarLibrary implements Library {
     return additions.get();
   }
 
+  @Override
+  public boolean differOnlyInLibraries(String version, String other) {
+    Manifest one = manifests.get(version);
+    Manifest two = manifests.get(other);
+    return one != null && two != null && one.jars().getFirst().equals(two.jars().getFirst());
+  }
+
   /** Whether the version is held, and has not failed to load. */
   boolean canRun(String version) {
     return manifests.containsKey(version) && !List.of().equals(loaded.get(version));

@@ -71,7 +71,9 @@ final class Deploying implements AutoCloseable {
     this.quarantine = quarantine;
     this.store = store;
     loop = new DutyLoop("deployer", this::check, onFailure);
-    deployer = new Deployer(self, store, catalogs, replica, loop::wake, BootClock.nowNanos());
+    deployer =
+        new Deployer(
+            self, store, catalogs, replica, isClusterUpgraded, loop::wake, BootClock.nowNanos());
     lane = peers.open(Topic.APPLICATIONS, Peer.Applications.parser(), this::hear);
     loop.start();
   }

@@ -21,6 +21,10 @@ public record ApplicationVersion(List<Application> parts, boolean wasBuiltIn) {
     return parts.stream().flatMap(part -> part.tables().stream()).toList();
   }
 
+  boolean hasIndexes() {
+    return tables().stream().anyMatch(table -> !table.indexes().isEmpty());
+  }
+
   List<String> tableNames() {
     return tables().stream().map(Table::name).toList();
   }

@@ -14,6 +14,7 @@ import io.tidemark.store.Declaration;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
+import io.tidemark.store.TablePast;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.window.SettingsCache;
 import io.tidemark.store.window.StoredKey;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,13 +140,29 @@ public final class DeployedCatalogs implements Catalogs {
       return table;
     }
     Declaration then = Declaration.of(name, snapshot);
-    if (then == null) { // It was plain or built in, and has no index from that time.
-      Table.Layout undeclared = wasBuiltIn(state, name) ? table.layout() : Table.Layout.LARGE;
-      return new Table(name, undeclared, table.readRule(), List.of());
+    if (then == null && wasBuiltIn(state, name)) { // It has no index from that time.
+      return new Table(name, table.layout(), table.readRule(), List.of());
     }
-    Table.Layout layout = then.layout();
-    List<Index> indexes = layout == Table.Layout.RECORD ? List.of() : table.indexes();
-    return layout == table.layout() ? table : new Table(name, layout, table.readRule(), indexes);
+    if (then == null || TableDrop.closesPlain(name, snapshot)) {
+      Table plain = Table.of(name, Table.Layout.LARGE);
+      return state.catalog().isRetired(name) ? plain.readableBy(table.readRule()) : plain;
+    }
+    TablePast.Earlier earlier = state.catalog().past().earlier(name);
+    Table ruling =
+        earlier != null && snapshot.version().seqno() < earlier.throughSeqno()
+            ? earlier.table()
+            : table;
+    return new Table(name, then.layout(), ruling.readRule(), indexesThen(ruling, then));
+  }
+
+  /** An index that has been dropped since has no rule left, so it shows a member nothing. */
+  private static List<Index> indexesThen(Table table, Declaration then) {
+    Map<String, Index> indexes = new TreeMap<>();
+    then.indexes()
+        .keySet()
+        .forEach(name -> indexes.put(name, new Index(name, (_, _) -> null, (_, _, _) -> false)));
+    table.indexes().forEach(index -> indexes.replace(index.name(), index));
+    return List.copyOf(indexes.values());
   }
 
   private boolean wasBuiltIn(State state, String table) {
@@ -226,6 +244,8 @@ public final class DeployedCatalogs implements Catalogs {
                     deployments.getOrDefault(name, Deployment.NEW),
                     declarations));
     declarations.forEach((table, declaration) -> catalog.retire(table, declaration.layout()));
+    deployments.forEach((name, deployment) -> closeWhileIndexed(catalog, name, deployment.next()));
+    Tenures.addTo(catalog, library, snapshot);
     return new State(key.epoch(), key.additions(), catalog.build(), deployments, declarations);
   }
 
@@ -273,6 +293,16 @@ public final class DeployedCatalogs implements Catalogs {
             .filter(build -> build.table().name().equals(name))
             .map(IndexBuild::upcoming)
             .toList());
+  }
+
+  /** A write to a plain table keeps no index right, so none may come while one is being built. */
+  private static void closeWhileIndexed(
+      Catalog.Builder catalog, String application, Deployment.@Nullable Upgrade next) {
+    if (next != null && next.builds() != null) {
+      String reason =
+          "version %s of %s is about to declare it".formatted(brief(next.version()), application);
+      next.builds().keySet().forEach(index -> catalog.close(IndexBuild.tableOf(index), reason));
+    }
   }
 
   /** What a listed version adds is not there yet, and nobody may write there meanwhile. */

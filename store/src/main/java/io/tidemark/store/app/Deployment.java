@@ -108,7 +108,8 @@ public record Deployment(
   }
 
   Deployment withNext(@Nullable Upgrade upgrade) {
-    return new Deployment(active, tables, procedures, agreed, upgrade, null);
+    boolean onlyChecks = upgrade != null && upgrade.version().equals(active);
+    return new Deployment(active, tables, procedures, agreed, upgrade, onlyChecks ? refused : null);
   }
 
   Deployment withRefusal(Refusal refusal) {
@@ -116,6 +117,7 @@ public record Deployment(
   }
 
   Deployment withActive(String version, List<String> newTables, List<String> newProcedures) {
-    return new Deployment(version, newTables, newProcedures, agreed, null, null);
+    return new Deployment(
+        version, newTables, newProcedures, agreed, null, version.equals(active) ? refused : null);
   }
 }

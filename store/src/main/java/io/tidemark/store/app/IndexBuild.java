@@ -94,6 +94,11 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
     return table.name() + "/" + entries.index().name();
   }
 
+  /** The table in such a name. */
+  static String tableOf(String index) {
+    return index.substring(0, index.indexOf('/'));
+  }
+
   StoredTable.Upcoming upcoming() {
     return new StoredTable.Upcoming(entries, new StoredTable(NOTES).key(noteKey("objection")));
   }

@@ -11,6 +11,11 @@ public interface Library {
     return 0;
   }
 
+  /** Whether this node holds both versions, and they have the same jar of their own. */
+  default boolean differOnlyInLibraries(String version, String other) {
+    return false;
+  }
+
   /** The code, or null if this node does not hold that version. */
   @Nullable ApplicationVersion find(String application, String version);
 }

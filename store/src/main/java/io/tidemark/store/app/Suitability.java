@@ -35,6 +35,14 @@ record Suitability(Catalog builtIn, boolean adoptsPlainTables) {
     return null;
   }
 
+  /** Whether a version that takes up this table takes over no rows with it. */
+  boolean beginsAfresh(Table table, ApplicationVersion code, StoredTransaction tx) {
+    Declaration declared = Declaration.of(table.name(), tx);
+    return declared == null
+        ? !code.wasBuiltIn() && !adoptsPlainTables && !table.holdsSettings()
+        : isEmpty(table.name(), declared.layout(), tx);
+  }
+
   private @Nullable String objectionTo(Table table, boolean wasBuiltIn, StoredTransaction tx) {
     String name = table.name();
     if (builtIn.tables().stream().anyMatch(own -> own.name().equals(name))) {

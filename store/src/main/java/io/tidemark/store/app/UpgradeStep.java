@@ -34,6 +34,7 @@ record UpgradeStep(
     if (version.equals(now.active())) {
       now.withNext(null).store(application, tx);
     } else if (version.equals(Deployment.NONE)) {
+      Tenures.noteWhatEnds(application, now, List.of(), tx);
       now.withActive(version, List.of(), List.of()).store(application, tx);
     } else {
       now.withNext(new Upgrade(version, null)).store(application, tx);
@@ -107,7 +108,14 @@ record UpgradeStep(
   }
 
   private void activate(ApplicationVersion code) {
+    Tenures.noteWhatEnds(application, now, code.parts(), tx);
+    if (code.hasIndexes()) {
+      Tenures.noteChecked(application, next().version(), tx);
+    }
     for (Table table : code.tables()) {
+      if (!now.tables().contains(table.name()) && suitability.beginsAfresh(table, code, tx)) {
+        Tenures.noteBeginning(application, next().version(), table.name(), tx);
+      }
       SortedMap<String, String> indexes = new TreeMap<>();
       for (Index index : table.indexes()) {
         String build = builds().get(table.name() + "/" + index.name());
@@ -134,7 +142,7 @@ record UpgradeStep(
       builds()
           .forEach(
               (index, build) -> {
-                String table = index.substring(0, index.indexOf('/'));
+                String table = IndexBuild.tableOf(index);
                 if (!existingBuilds(table).containsValue(build)) {
                   UnusedBuilds.add(tx, table, build);
                 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,14 +26,23 @@ public final class Upgrades {
 
   private final DeployedCatalogs catalogs;
   private final boolean adoptsPlainTables;
+  private final BooleanSupplier isClusterUpgraded;
+
+  /** Serves a store that no node of release 0.2.0 shares. */
+  public Upgrades(DeployedCatalogs catalogs, boolean adoptsPlainTables) {
+    this(catalogs, adoptsPlainTables, () -> true);
+  }
 
   /**
    * Serves one store.
    *
    * @param adoptsPlainTables whether a version may declare a plain table that has rows. In a
    *     cluster any member could have planted them
+   * @param isClusterUpgraded whether no node can run release 0.2.0 any more
    */
-  public Upgrades(DeployedCatalogs catalogs, boolean adoptsPlainTables) {
+  public Upgrades(
+      DeployedCatalogs catalogs, boolean adoptsPlainTables, BooleanSupplier isClusterUpgraded) {
+    this.isClusterUpgraded = isClusterUpgraded;
     this.catalogs = catalogs;
     this.adoptsPlainTables = adoptsPlainTables;
   }
@@ -88,13 +98,14 @@ public final class Upgrades {
       Deployment now = all.getOrDefault(name, Deployment.NEW);
       String listed = census.unanimous(name);
       // A first version does not wait for a voter that is down, as there is no other to run.
-      // One that was built in does: a voter on 0.2.0 would go on writing its old indexes.
+      // One that was built in waits until no node can go back to 0.2.0, which would go on writing
+      // its old indexes.
       boolean counts =
-          census.isComplete()
-              || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed));
+          (census.isComplete()
+                  || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed)))
+              && (isClusterUpgraded.getAsBoolean() || !wasBuiltIn(name, listed));
       if (listed != null && counts && !listed.equals(now.agreed())) {
-        if (listed.equals(Deployment.NONE) && runsDeployedVersion(now, state)) {
-          // Taking an outdated jar out of the configurations must not stop its successor.
+        if (keepsOperatorsChoice(now, listed, state)) {
           return tx -> now.withAgreed(listed).store(name, tx);
         }
         return tx -> upgrade(name, now.withAgreed(listed), tx).aimAt(listed);
@@ -132,10 +143,44 @@ public final class Upgrades {
         return tx -> upgrade(name, each.getValue(), tx).refuse("no running voter holds it");
       }
     }
+    for (Map.Entry<String, Deployment> each : all.entrySet()) {
+      Deployment now = each.getValue();
+      if (isDueForACheck(each.getKey(), now, state)) {
+        return tx ->
+            now.withNext(new Deployment.Upgrade(now.active(), null)).store(each.getKey(), tx);
+      }
+    }
     if (TableDrop.any(state)) {
       return TableDrop::deletePage;
     }
     return UnusedBuilds.any(state) ? UnusedBuilds::deletePage : null;
+  }
+
+  /** An upgrade to the active version itself checks its indexes, and builds the wrong ones anew. */
+  private boolean isDueForACheck(String application, Deployment now, Reader state) {
+    ApplicationVersion code = catalogs.library().find(application, now.active());
+    return code != null
+        && code.hasIndexes()
+        && now.next() == null
+        && (now.refused() == null || !now.refused().version().equals(now.active()))
+        && isClusterUpgraded.getAsBoolean()
+        && !Tenures.isChecked(application, now.active(), state);
+  }
+
+  /**
+   * Taking an outdated jar out of the configurations must not stop its successor. Nor may a change
+   * of the listed libraries bring back a jar that an operator has replaced or removed.
+   */
+  private boolean keepsOperatorsChoice(Deployment now, String listed, Reader state) {
+    if (listed.equals(Deployment.NONE)) {
+      return runsDeployedVersion(now, state);
+    }
+    String lastAimedAt = now.next() == null ? now.active() : now.next().version();
+    boolean followsListing =
+        now.agreed().equals(Deployment.NONE)
+            || now.agreed().equals(lastAimedAt)
+            || (now.refused() != null && now.agreed().equals(now.refused().version()));
+    return !followsListing && catalogs.library().differOnlyInLibraries(now.agreed(), listed);
   }
 
   private static boolean runsDeployedVersion(Deployment deployment, Reader state) {

@@ -2,11 +2,13 @@ package io.tidemark.store.period;
 
 import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -32,16 +34,29 @@ final class Tally {
     if (!failed.contains(table) && !table.equals(Table.RESTATED.name())) {
       Map<String, Long> sums = sumsOf(table);
       try {
-        catalog
-            .applicationOf(table)
-            .orElseThrow(() -> new IllegalStateException("no application declares it"))
-            .total(declared, row, (name, amount) -> sums.merge(name, amount, Long::sum));
+        Application application = catalog.applicationOf(table).orElse(null);
+        if (application == null) {
+          application = lastToDeclare(table, catalog);
+          declared =
+              application.tables().stream()
+                  .filter(each -> each.name().equals(table))
+                  .findAny()
+                  .orElseThrow();
+        }
+        application.total(declared, row, (name, amount) -> sums.merge(name, amount, Long::sum));
         Limits.require("the number of totals", sums.size(), MOST_NAMES);
       } catch (RuntimeException | LinkageError | StackOverflowError e) {
         LOG.warn("A period gets no totals for table {}: {}", table, e.toString());
         failed.add(table);
       }
     }
+  }
+
+  private static Application lastToDeclare(String table, Catalog catalog) {
+    return Optional.ofNullable(catalog.past().lastToLeave(table))
+        .flatMap(former -> former.code().get())
+        .orElseThrow(
+            () -> new IllegalStateException("this node holds no version that declared it"));
   }
 
   void addAll(Tally other) {

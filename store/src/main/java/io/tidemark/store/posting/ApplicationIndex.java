@@ -5,6 +5,7 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.TablePast;
 import io.tidemark.store.data.AppendedSlice;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
@@ -64,6 +65,7 @@ final class ApplicationIndex implements AutoCloseable {
             .filter(table -> table.layout() == Table.Layout.RECORD)
             .map(table -> new Indexed(table, Space.of(table)))
             .toList();
+    IndexedTables.require(folder, tables.stream().map(each -> each.table.name()).toList(), state);
     long retired = retiredSeqno(state);
     List<RunFile> files = RunFolder.openSound(folder, indexer.version(), state, retired);
     examined = files.isEmpty() ? retired : files.getLast().through();
@@ -150,8 +152,9 @@ final class ApplicationIndex implements AutoCloseable {
    * due. If a file is damaged, it throws, after which the index must be opened again.
    *
    * @param flushedSeqno files beyond it stay small, since a crash of the engine costs them
+   * @param left the tables that the application's versions have given up
    */
-  void maintain(View state, long flushedSeqno) throws IOException {
+  void maintain(View state, long flushedSeqno, List<TablePast.Former> left) throws IOException {
     long retired = retiredSeqno(state);
     for (RunFile file : runs.files) {
       if (file.damage() != null) {
@@ -164,13 +167,21 @@ final class ApplicationIndex implements AutoCloseable {
     if (merge == null) {
       List<RunFile> old = runs.files.stream().filter(file -> file.through() <= retired).toList();
       for (RunFile file : old) {
-        RetiredRuns.retire(file.path());
+        if (left.stream().noneMatch(former -> mayLackRowsOf(former, file))) {
+          RetiredRuns.retire(file.path());
+        }
       }
       replace(old, List.of());
       List<RunFile> safe =
           runs.files.stream().filter(file -> file.through() <= flushedSeqno).toList();
       merge = RunMerge.beginDue(safe, folder);
     }
+  }
+
+  /** A version that has the table again would take such a file from the archive for a whole one. */
+  private boolean mayLackRowsOf(TablePast.Former former, RunFile file) {
+    return file.after() < former.throughSeqno()
+        && application.tables().stream().noneMatch(table -> table.name().equals(former.table()));
   }
 
   /** Whether rows have retired before they were indexed, so that it must be opened again. */

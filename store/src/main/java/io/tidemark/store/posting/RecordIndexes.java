@@ -4,9 +4,11 @@ import io.tidemark.api.Names;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordIndexer;
+import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.CommitQueue;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.TablePast;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
@@ -171,25 +173,26 @@ public final class RecordIndexes implements AutoCloseable {
     closeFilesDueBy(clock.getAsLong());
     View state = engine.view();
     try (Snapshot snapshot = Snapshot.of(state)) {
-      List<Application> applications = catalogs.at(snapshot).applications();
+      Catalog catalog = catalogs.at(snapshot);
+      List<Application> applications = catalog.applications();
       for (ApplicationIndex index : List.copyOf(indexes.values())) {
         if (!applications.contains(index.application()) || index.isOvertakenIn(state)) {
           closeIndex(index.application().name());
         }
       }
       retryAtNanos.values().removeIf(atNanos -> clock.getAsLong() - atNanos >= 0);
-      applications.forEach(application -> maintain(application, state));
+      applications.forEach(application -> maintain(application, catalog.past(), state));
     }
   }
 
-  private void maintain(Application application, View state) {
+  private void maintain(Application application, TablePast past, View state) {
     String name = application.name();
     try {
       ApplicationIndex index = indexes.get(name);
       RecordIndexer indexer =
           index != null || retryAtNanos.containsKey(name) ? null : application.recordIndexer();
       if (index != null) {
-        index.maintain(state, engine.flushed().seqno());
+        index.maintain(state, engine.flushed().seqno(), past.leftBy(name));
       } else if (indexer != null) {
         Path own = folder.resolve(Names.require("application", name));
         indexes.put(

@@ -66,7 +66,8 @@ final class Audits {
               Snapshot snapshot = sources.store().snapshotAt(at.join())) {
             Table table = access.table(request.getKey().getTable(), snapshot);
             access.requireKey(table, key);
-            return page(at.join(), snapshot.revisions(table, key, limit), limit);
+            return page(
+                at.join(), access.shown(table, key, snapshot.revisions(table, key, limit)), limit);
           }
         });
   }

@@ -85,7 +85,8 @@ class UpgradesTest {
           new WindowLimits(1 << 20, 1 << 30, 1 << 10),
           store -> new DeployedCatalogs(store, List.of(), new AllVersions()));
   private final DeployedCatalogs catalogs = (DeployedCatalogs) leader.catalogs;
-  private final Upgrades upgrades = new Upgrades(catalogs, false);
+  private final Upgrades upgrades = new Upgrades(catalogs, false, () -> this.isClusterUpgraded);
+  private boolean isClusterUpgraded = true;
   private Census census = listing(Deployment.NONE);
 
   private final class AllVersions implements Library {
@@ -97,6 +98,11 @@ class UpgradesTest {
     @Override
     public ApplicationVersion find(String application, String version) {
       return versions.get(version);
+    }
+
+    @Override
+    public boolean differOnlyInLibraries(String version, String other) {
+      return List.of(v1, same).containsAll(List.of(version, other));
     }
   }
 
@@ -286,6 +292,73 @@ class UpgradesTest {
       assertIndexIsRight(head);
       assertThat(oldEntries.next()).isFalse();
     }
+  }
+
+  @Test
+  void anApplicationThatWasBuiltInWaitsUntilNoNodeCanGoBackToItsOldIndexes() {
+    versions.put(changed, new ApplicationVersion(versions.get(changed).parts(), true));
+    isClusterUpgraded = false;
+    list(changed, changed, changed);
+    assertThat(deployment()).isNull();
+
+    isClusterUpgraded = true;
+    settle();
+
+    assertThat(deployment().active()).isEqualTo(changed);
+  }
+
+  @Test
+  void anIndexThatAnEarlierReleaseSpoiltIsBuiltAnewOnce() {
+    list(v1);
+    put(1, 3);
+    put(2, 4);
+    String spoilt = build();
+    var marks = new StoredTable(Table.of("sys.tenures", Table.Layout.LARGE));
+    leader.execute(
+        new Operation.Inline(
+            tx -> {
+              ((StoredTransaction) tx).set(new StoredTable(ROWS).key(Bytes.ofLong(1)), null);
+              ((StoredTransaction) tx).set(marks.key(Bytes.utf8("checked/app")), null);
+            }));
+
+    settle();
+
+    assertThat(build()).isNotEqualTo(spoilt);
+    assertThat(deployment().active()).isEqualTo(v1);
+    try (Snapshot head = leader.store.snapshot()) {
+      assertIndexIsRight(head);
+    }
+  }
+
+  @Test
+  void aPlainTableTakesNoWriteWhileItsIndexIsBuilt() {
+    census =
+        listing(version(8, Table.of("rows", Table.Layout.LARGE).withIndex(by(value -> value))));
+    while (deployment() == null || deployment().next().builds() == null) {
+      leader.execute(nextStep());
+    }
+
+    Reply raw =
+        leader.execute(
+            Operation.Commit.of(new Mutation.Put("rows", Bytes.ofLong(1), Bytes.ofLong(1))));
+
+    assertThat(raw.outcome).isInstanceOf(Outcome.Refused.class);
+    assertThat(code(raw)).isEqualTo(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void listingALibraryUndoesNoChoiceOfAnOperatorsThoughListingANewJarDoes() {
+    list(v1);
+    list(same);
+    assertThat(deployment().active()).isEqualTo(same);
+    leader.execute(Leader.call(Activation.PROCEDURE, new Activation.Wanted(changed)));
+    settle();
+
+    list(v1);
+    assertThat(deployment().active()).isEqualTo(changed);
+
+    list(bare);
+    assertThat(deployment().active()).isEqualTo(bare);
   }
 
   @Test

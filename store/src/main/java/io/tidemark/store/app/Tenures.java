@@ -1,0 +1,125 @@
+package io.tidemark.store.app;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
+import io.tidemark.store.Declaration;
+import io.tidemark.store.TablePast;
+import io.tidemark.store.txn.StoredTransaction;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When each table became an application's, and which version last knew what its rows mean. So a row
+ * is judged by what was declared when it was written, whatever has been deployed since.
+ *
+ * <p>Each mark is written by the transaction that makes the change, so its version is the moment.
+ */
+final class Tenures {
+  private static final Table TABLE = Table.of("sys.tenures", Table.Layout.LARGE);
+
+  /** The earlier rows under this name were plain, or were another application's. */
+  private static final String BEGUN = "begun/";
+
+  /** The named version was the last to declare the table. */
+  private static final String LEFT = "left/";
+
+  /** The named version was the last to make events of the table. */
+  private static final String SILENCED = "silenced/";
+
+  /** Before an application's name: the named version's indexes have been held against its rows. */
+  private static final String CHECKED = "checked/";
+
+  private record Mark(String application, String version, boolean wasPlain) {}
+
+  private Tenures() {}
+
+  /**
+   * Notes a change of an application's version. Call it before the new declarations are written.
+   *
+   * @param next the new version's parts, which are none if the application is removed
+   */
+  static void noteWhatEnds(
+      String application, Deployment now, List<Application> next, StoredTransaction tx) {
+    Bytes last = Json.write(new Mark(application, now.active(), false));
+    for (String table : now.tables()) {
+      if (next.stream().noneMatch(part -> declares(part, table))) {
+        tx.put(TABLE, Bytes.utf8(LEFT + table), last);
+      }
+      if (tx.catalog().applicationOf(table).filter(part -> makesEvents(part, table)).isPresent()
+          && next.stream().noneMatch(part -> makesEvents(part, table))) {
+        tx.put(TABLE, Bytes.utf8(SILENCED + table), last);
+      }
+    }
+  }
+
+  /** Notes that an application takes up an empty table that its active version does not have. */
+  static void noteBeginning(
+      String application, String version, String table, StoredTransaction tx) {
+    boolean wasPlain = Declaration.of(table, tx) == null;
+    Mark left = find(LEFT + table, tx);
+    if (wasPlain || (left != null && !left.application().equals(application))) {
+      tx.put(
+          TABLE, Bytes.utf8(BEGUN + table), Json.write(new Mark(application, version, wasPlain)));
+    }
+  }
+
+  static void noteChecked(String application, String version, StoredTransaction tx) {
+    tx.put(
+        TABLE,
+        Bytes.utf8(CHECKED + application),
+        Json.write(new Mark(application, version, false)));
+  }
+
+  /** False for a version that a release before 0.4.0 activated, whose indexes may be wrong. */
+  static boolean isChecked(String application, String version, Reader state) {
+    Mark checked = find(CHECKED + application, state);
+    return checked != null && checked.version().equals(version);
+  }
+
+  static void addTo(Catalog.Builder catalog, Library library, Reader state) {
+    for (Row row : state.scan(TABLE, KeyRange.ALL, Integer.MAX_VALUE)) {
+      String key = row.key().asUtf8();
+      String table = key.substring(key.indexOf('/') + 1);
+      Mark mark = Json.readStored(row.value(), Mark.class);
+      long seqno = row.version().seqno();
+      if (key.startsWith(BEGUN)) {
+        catalog.past().begun(table, seqno, mark.wasPlain());
+      } else if (key.startsWith(LEFT)) {
+        catalog.past().left(former(table, mark, seqno, library));
+      } else if (key.startsWith(SILENCED)) {
+        catalog.past().silenced(former(table, mark, seqno, library));
+      }
+    }
+  }
+
+  private static TablePast.Former former(String table, Mark mark, long seqno, Library library) {
+    Supplier<Optional<Application>> code =
+        () ->
+            Optional.ofNullable(library.find(mark.application(), mark.version()))
+                .flatMap(
+                    found ->
+                        found.parts().stream().filter(part -> declares(part, table)).findAny());
+    return new TablePast.Former(table, mark.application(), mark.version(), code, seqno);
+  }
+
+  private static @Nullable Mark find(String key, Reader state) {
+    Bytes row = state.get(TABLE, Bytes.utf8(key));
+    return row == null ? null : Json.readStored(row, Mark.class);
+  }
+
+  private static boolean declares(Application part, String table) {
+    return part.tables().stream().anyMatch(each -> each.name().equals(table));
+  }
+
+  private static boolean makesEvents(Application part, String table) {
+    return part.events().stream().anyMatch(type -> type.table().name().equals(table));
+  }
+}
