@@ -6,7 +6,8 @@
 | --- | --- |
 | A longer list of marks | Tried several times. What the list lacks opens wrong balances, with exit 0 |
 | Require `--ignore` for every unused column, and a control total always | Not built. It is the safest, but every script that imports a sheet with a column of names would stop |
-| Stop only at what could bear on a balance | Chosen |
+| Stop only at what looks as if it bore on a balance | Chosen for 0.3.0, and described next. [Its lists still let wrong balances through](bugs/import-trusts-what-it-does-not-know.md) |
+| Stop at everything but a few harmless kinds | Chosen for 0.4.0. What its lists lack costs an `--ignore` |
 
 **Columns go by their shape.** In every language, a column of signs or units has few different values. `UnusedColumn` stops at four or fewer, or at up to twelve if the column has twice as many cells. Empty cells and rows with no money do not count.
 

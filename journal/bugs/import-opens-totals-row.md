@@ -29,4 +29,4 @@ Looking for a balance that equals the sum of those above it needs no words. It w
 
 ## What is left
 
-A total under a word that is not on the list is still opened. The import prints its sums for comparison.
+Nothing. A total under a word that is not on the list is now [found by its sum](import-trusts-what-it-does-not-know.md), though that also stops at 100, 100 and 200.

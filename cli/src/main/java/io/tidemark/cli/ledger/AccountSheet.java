@@ -35,7 +35,7 @@ final class AccountSheet {
   private static final Pattern STARTS_WITH_DIGIT = Pattern.compile("\\d");
 
   /** Digits with a comma that separates thousands, or one that starts the cents. */
-  private static final String GROUPED = "\\D*[1-9]\\d{0,2}(,\\d{2,3})*,\\d{3}";
+  private static final String GROUPED = "\\D*0*[1-9]\\d{0,2}(,\\d{2,3})*,\\d{3}";
 
   private static final String DECIMAL = "\\D*\\d[\\d.\\h'’]*(?<!\\.\\d{1,2}),\\d{1,2}";
 
@@ -228,8 +228,8 @@ final class AccountSheet {
               && SPLIT_NUMBER.matcher(joined).matches())) {
         throw new IllegalArgumentException(
             ("the balance and the cell after it could be the one amount %s; if so put it in quotes,"
-                    + " and if not write %s with its decimals")
-                .formatted(joined, balance));
+                    + " and if not write %s with %s")
+                .formatted(joined, balance, amounts.minorUnits() ? ".0 after it" : "its decimals"));
       }
     }
   }

@@ -34,7 +34,7 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
   /** Markets write GBp for pence, and ZAc for cents. */
   private static final Pattern SUBUNIT = Pattern.compile("[A-Z]{2}[a-z]");
 
-  private static final Pattern AMBIGUOUS = Pattern.compile("[1-9]\\d{0,2}[.,]\\d{3}");
+  private static final Pattern AMBIGUOUS = Pattern.compile("(?!0[.,])0*\\d{1,3}[.,]\\d{3}");
 
   private static final Pattern NEGATIVE = Pattern.compile(".*[-−(].*");
 
@@ -46,7 +46,7 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
 
   /** Digits, or groups of them with one kind of separator. India's inner groups have two. */
   private static final Pattern WHOLE =
-      Pattern.compile("\\d*|[1-9]\\d{0,2}([., ])(?:\\d{2,3}\\1)*\\d{3}");
+      Pattern.compile("\\d*|(?!0\\D)0*\\d{1,3}([., ])(?:\\d{2,3}\\1)*\\d{3}");
 
   /** The amount in minor units, or an {@link IllegalArgumentException} that says what to mend. */
   long parse(String cell, String currency) {
@@ -59,6 +59,13 @@ record Amounts(@Nullable Character decimalMark, boolean minorUnits) {
     requireCurrency(cell, parts.group(1), currency);
     requireCurrency(cell, parts.group(3), currency);
     BigDecimal amount = number(cell, SPACES.matcher(parts.group(2)).replaceAll(" "));
+    if (minorUnits
+        && amount.signum() != 0
+        && (amount.scale() > 1 || !(parts.group(1) + parts.group(3)).matches("\\+?"))) {
+      throw refuse(
+          cell,
+          "has decimals or a currency, so it may not be in minor units as --minor-units says");
+    }
     BigDecimal units = amount.movePointRight(minorUnits ? 0 : fractionDigits(currency));
     if (units.stripTrailingZeros().scale() > 0) {
       throw refuse(cell, "is not a whole number of minor units of " + currency + "; round it");

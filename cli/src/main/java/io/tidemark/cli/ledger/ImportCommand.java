@@ -76,7 +76,7 @@ final class ImportCommand extends ClientCommand {
       names = "--ignore",
       paramLabel = "NAME",
       split = ",",
-      description = "Pass over a column, by its heading or as column:N, or a title, as line:N.")
+      description = "Pass over a column, by its heading or as column:N, or a doubt about line:N.")
   List<String> ignored = new ArrayList<>();
 
   @Option(

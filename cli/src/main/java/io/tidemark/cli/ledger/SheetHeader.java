@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param titles the lines above it
  * @param lastLine later than its first, if a heading has a line break
  * @param headings in lower case, and each on one line
- * @param ignored the columns and titles that the operator has said to pass over, in the same form
+ * @param ignored the columns and lines that the operator has said to pass over, in the same form
  */
 record SheetHeader(
     List<String> titles,
@@ -70,7 +70,7 @@ record SheetHeader(
     }
   }
 
-  static String titleName(int line) {
+  static String lineName(long line) {
     return "line:" + line;
   }
 
@@ -122,8 +122,12 @@ record SheetHeader(
   void requireIgnoredExist() {
     Set<String> unknown = new TreeSet<>(ignored);
     for (int line = 1; line <= titles.size(); line++) {
-      unknown.remove(titleName(line));
+      unknown.remove(lineName(line));
     }
+    unknown.removeIf(
+        name ->
+            name.matches("line:[1-9]\\d{0,17}")
+                && Long.parseLong(name.substring("line:".length())) > lastLine);
     for (int i = 0; i < headings.size(); i++) {
       if (!isRead(i)) {
         unknown.remove(headings.get(i));
@@ -132,7 +136,7 @@ record SheetHeader(
     }
     if (!unknown.isEmpty()) {
       throw new IllegalArgumentException(
-          "--ignore names no title or column that can be passed over: "
+          "--ignore names no line or column that can be passed over: "
               + String.join(", ", unknown));
     }
   }

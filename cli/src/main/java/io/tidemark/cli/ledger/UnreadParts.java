@@ -10,14 +10,17 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Watches the titles and columns that an import passes over for what could bear on a balance. */
+/**
+ * Watches the titles and columns that an import passes over for what could bear on a balance, and
+ * its rows for totals.
+ */
 final class UnreadParts {
   private static final String SIGNS = ", which could be a balance's sign or unit";
 
   /**
    * A reason to stop, unless the operator has checked it.
    *
-   * @param name what {@code --ignore} calls the title or column
+   * @param name what {@code --ignore} calls the title, column or row
    */
   record Doubt(long line, String name, String cause) {}
 
@@ -25,6 +28,7 @@ final class UnreadParts {
   private final boolean minorUnits;
   private final Map<Integer, UnusedColumn> columns = new TreeMap<>();
   private final Set<String> currencies = new HashSet<>();
+  private final SumRows sums = new SumRows();
   private @Nullable Doubt inDetails;
 
   UnreadParts(SheetHeader header, boolean minorUnits) {
@@ -38,14 +42,11 @@ final class UnreadParts {
   }
 
   void add(long line, Open.NewAccount account, IntFunction<String> cells) {
-    if (account.balance() == 0) {
-      return;
-    }
     currencies.add(account.currency());
-    columns.forEach(
-        (index, column) -> column.add(cells.apply(index), account.balance(), account.currency()));
+    sums.add(line, account, !cells.apply(header.headings().indexOf("account")).contains("/"));
+    columns.forEach((index, column) -> column.add(cells.apply(index), account));
     String details = account.details();
-    if (inDetails == null && details != null && UnusedColumn.saysDebit(details)) {
+    if (inDetails == null && details != null && UnusedColumn.saysDebit(details, account)) {
       inDetails =
           new Doubt(line, "details", "the details are " + UnusedColumn.quoted(details) + SIGNS);
     }
@@ -64,7 +65,7 @@ final class UnreadParts {
     List<Doubt> doubts = new ArrayList<>();
     for (int line = 1; line <= header.titles().size(); line++) {
       String unit = statedUnit(header.titles().get(line - 1));
-      String name = SheetHeader.titleName(line);
+      String name = SheetHeader.lineName(line);
       if (unit != null && !header.ignored().contains(name)) {
         doubts.add(new Doubt(line, name, "the title " + unit));
       }
@@ -72,8 +73,12 @@ final class UnreadParts {
     columns.forEach(
         (index, column) -> {
           String heading = header.headings().get(index);
-          String values = column.doubt();
-          String cause = values != null ? values + SIGNS : statedUnit(heading);
+          String suspect = column.suspect();
+          // A heading with nothing under it may be a remark on the whole sheet.
+          String cause =
+              suspect != null
+                  ? "holds " + UnusedColumn.quoted(suspect) + SIGNS
+                  : column.isEmpty() && !column.holdsNames() ? statedUnit(heading) : null;
           if (cause != null) {
             String shown = heading.isEmpty() ? "without a heading" : UnusedColumn.quoted(heading);
             doubts.add(
@@ -86,15 +91,25 @@ final class UnreadParts {
     if (inDetails != null) {
       doubts.add(inDetails);
     }
+    for (long line : sums.lines()) {
+      String name = SheetHeader.lineName(line);
+      if (!header.ignored().contains(name)) {
+        doubts.add(
+            new Doubt(
+                line,
+                name,
+                "the balance is the sum of other rows, so this could be a row of totals"));
+      }
+    }
     return doubts;
   }
 
   private @Nullable String statedUnit(String text) {
-    String words = StatedUnits.conflict(text, currencies, minorUnits);
+    String words = new PlainWords(currencies, minorUnits).firstOther(text);
     return words == null
         ? null
         : "says "
             + UnusedColumn.quoted(words)
-            + ", which the import does not apply to the balances";
+            + ", which could state the balances' scale, sign or unit";
   }
 }

@@ -28,7 +28,7 @@ class AccountSheetTest {
         \uFEFFsep=;
         Accounts;;
 
-        Bank; Details ;Currency;ACCOUNT;Balance;Note
+        Bank; Details ;Currency;ACCOUNT;Balance;Name
         ;;;;;
         a;"Zoë; Co";eur;zoe;1.234,50;main account;
         """
@@ -128,7 +128,7 @@ class AccountSheetTest {
         north/ops,EUR,5
         """;
     Map<Long, Object> rows = read(text, UTF_8);
-    assertThat(rows).containsOnlyKeys(3L, 5L);
+    assertThat(rows).containsOnlyKeys(1L, 2L, 3L, 5L);
     assertThat(rows.get(3L)).asString().contains("above the header");
   }
 
@@ -162,7 +162,7 @@ class AccountSheetTest {
             .asString()
             .contains("could be the one amount");
       }
-      for (String two : List.of("5,12 High St", "5,12.03.2030", "5.00,12", "5,2030")) {
+      for (String two : List.of("5,12 High St", "5,12.03.2030", "5.0,12", "5,2030")) {
         assertThat(read(row + two, UTF_8, amounts).get(2L)).isInstanceOf(Open.NewAccount.class);
       }
     }
@@ -231,7 +231,7 @@ class AccountSheetTest {
                     rows.put(line, why);
                   }
                 });
-    unread.doubts().forEach(doubt -> rows.put(doubt.line(), doubt));
+    unread.doubts().forEach(doubt -> rows.putIfAbsent(doubt.line(), doubt));
     return rows;
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AmountsTest {
   private static final Amounts ANY = new Amounts(null, false);
@@ -50,6 +51,8 @@ class AmountsTest {
           """
           1,234                | ambiguous
           1.234                | ambiguous
+          001,250              | ambiguous
+          000.250              | ambiguous
           0.125                | whole number
           1.23E+15             | exponent
           -5                   | negative
@@ -81,9 +84,17 @@ class AmountsTest {
         .isEqualTo(100 * Long.parseLong(cell.replaceAll("\\D", "")));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"€1,250.00", "1250.00", "1250 EUR", "1.250,-"})
+  void whatIsWrittenAsEurosIsNotReadAsCents(String cell) {
+    assertThatThrownBy(() -> new Amounts(null, true).parse(cell, "EUR"))
+        .hasMessageContaining("--minor-units");
+  }
+
   @Test
   void aStatedDecimalMarkSettlesTheAmbiguity() {
     assertThat(new Amounts('.', false).parse("1,234", "EUR")).isEqualTo(123400);
+    assertThat(new Amounts('.', false).parse("001,250", "EUR")).isEqualTo(125000);
     assertThat(new Amounts(',', false).parse("1,234", "KWD")).isEqualTo(1234);
     assertThatThrownBy(() -> new Amounts('.', false).parse("12,50", "EUR"))
         .hasMessageContaining("--decimal");

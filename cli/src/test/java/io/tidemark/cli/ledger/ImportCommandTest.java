@@ -111,7 +111,16 @@ class ImportCommandTest {
         "Indicator;Debit Bal",
         "is_debit;1.00",
         "credit_flag;false",
-        "details;DR"
+        "details;DR",
+        "details;100.00 DR",
+        "Key;01;02;03;04;05;06;07;08;09;11;12;40;50",
+        "Overdraft;12345,00;",
+        "Debit;100,00;100,00",
+        "Notes;owes us this;dormant",
+        "Office;Wn;Ma;Wn",
+        "Name;Bij;Af",
+        "Short;Y",
+        "Omschrijving;Huur;Loon;Kas;Spaar;Rood"
       })
   void aColumnThatCouldHoldSignsOrUnitsStopsTheImport(String column) throws IOException {
     assertStops(run(sheetWith(column)), "could be a balance's sign", "--ignore", "--total");
@@ -123,11 +132,10 @@ class ImportCommandTest {
         "Name;Ann;Bob",
         "account_holder;North Bank;North Bank",
         "MiddleInitial;D",
-        "Omschrijving;Huur;Loon;Kas;Spaar;Rente",
         "last debit;2030-01-31;31.01.2030",
         "Rekening;NL91 ABNA 0417 1643 00",
-        "Notes;opened in May;dormant",
-        "Sign;;",
+        "Account number;1234567;7654321",
+        "Notes;;",
         "details;Dr Smith;D"
       })
   void namesDatesNotesAndEmptyColumnsPass(String column) throws IOException {
@@ -137,15 +145,50 @@ class ImportCommandTest {
   /** Each is how a debit and a credit are written. No two cells are alike. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"#,00 DR;#,00 CR", "Af #;Bij #", "-#,00;#,00", "(#);#", "#;", "7#5 Dr;7#5 Cr"})
+      strings = {
+        "#,00 DR;#,00 CR",
+        "Af #;Bij #",
+        "-#,00;#,00",
+        "(#);#",
+        "#;",
+        "7#5 Dr;7#5 Cr",
+        "-7#5;7#5"
+      })
   void aColumnOfSignedAmountsStopsTheImportHoweverManyValuesItHas(String marks) throws IOException {
     assertStops(run(sheetWithAmounts(marks)), "\"booked\"", "could be a balance's sign");
   }
 
+  @Test
+  void anOverdraftBesideNoMoneyStopsTheImport() throws IOException {
+    for (String heading : List.of("overdraft", "name", "details")) {
+      assertStops(
+          run("account;currency;balance;" + heading + "\na/1;EUR;5;\na/2;EUR;-;75,00 DR\n"),
+          "75,00 DR");
+    }
+  }
+
+  /** Each is the rows' banks, names and balances. */
   @ParameterizedTest
-  @ValueSource(strings = {"#,00;#,00", "EUR #;+# €", "-7#5;7#5"})
-  void aPlainCopyOfTheBalancesAndAColumnOfOtherAmountsPass(String marks) throws IOException {
-    assertPasses(run(sheetWithAmounts(marks)));
+  @ValueSource(
+      strings = {
+        "a;x;1 a;y;2 a;Razem;3",
+        "a;Razem;3 a;x;1 a;y;2",
+        "a;x;1 a;Razem;3 a;y;2",
+        "a;x;1 b;y;2 All;Razem;3",
+        "a;x;1 a;Razem;1 b;y;7",
+        "a;x;1 a;y;2 a;Razem;3 a;z;9"
+      })
+  void aRowOfTotalsStopsTheImportWhateverItIsCalled(String rows) throws IOException {
+    String sheet = "currency;bank;account;balance\nEUR;" + rows.replace(" ", "\nEUR;");
+    String line = "line:" + sheet.substring(0, sheet.indexOf("Razem")).lines().count();
+
+    assertStops(run(sheet), "row of totals", line);
+    assertPasses(run(sheet, "--ignore", line));
+  }
+
+  @Test
+  void equalBalancesAreNoTotals() throws IOException {
+    assertPasses(run("bank;account;currency;balance\na;x;EUR;1\na;y;EUR;1\na;z;EUR;1\n"));
   }
 
   @Test
@@ -157,8 +200,7 @@ class ImportCommandTest {
   void theImportGoesOnOnceEachColumnThatItNamesIsIgnored() throws IOException {
     String sheet = "account;currency;balance;Af Bij;\na/1;EUR;5;Bij;x\n";
 
-    assertStops(
-        run(sheet), "\"af bij\" holds only \"Bij\"", "--ignore 'af bij'", "--ignore 'column:5'");
+    assertStops(run(sheet), "\"af bij\" holds \"Bij\"", "--ignore 'af bij'", "--ignore 'column:5'");
     assertStops(run(sheet, "--ignore", "Af Bij"), "column:5");
     assertPasses(run(sheet, "--ignore", "Af Bij,column:5"));
   }
@@ -183,10 +225,14 @@ class ImportCommandTest {
         "単位:千円",
         "Amounts in cents",
         "All amounts in USD",
-        "Debit balances"
+        "Debit balances",
+        "Összegek ezer euróban",
+        "Balances in 1.000",
+        "-",
+        "Kwoty w setkach"
       })
   void aTitleThatStatesAUnitOrAScaleStopsTheImport(String title) throws IOException {
-    String sheet = "North Bank\n" + title + "\n" + PLAIN;
+    String sheet = "Accounts\n" + title + "\n" + PLAIN;
 
     assertStops(run(sheet), ":2: the title says", "--ignore 'line:2'");
     assertPasses(run(sheet, "--ignore", "line:2"));
@@ -196,10 +242,8 @@ class ImportCommandTest {
   @ValueSource(
       strings = {
         "Opening balances as of 31.01.2030",
-        "Exported 2030-01-31T08:00:00.000 by M. Miles, Central Office",
-        "ALL ACCOUNTS OF MILLER & CO, CITY MALL",
-        "12,000 accounts, report 2000, page 1",
-        "1000 accounts",
+        "Exported 2030-01-31T08:00:00.000",
+        "ALL ACCOUNTS;;",
         "Balances in EUR"
       })
   void aPlainTitlePasses(String title) throws IOException {
@@ -209,7 +253,7 @@ class ImportCommandTest {
   @Test
   void aUnitMustAgreeWithTheOptions() throws IOException {
     assertPasses(run("Amounts in EUR cents\n" + PLAIN, "--minor-units"));
-    assertStops(run("Amounts in EUR\n" + PLAIN, "--minor-units"), "\"in EUR\"");
+    assertStops(run("Amounts in EUR\n" + PLAIN, "--minor-units"), "\"EUR\"");
   }
 
   @Test
