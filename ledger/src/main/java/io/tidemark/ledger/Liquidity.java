@@ -21,8 +21,14 @@ public final class Liquidity {
   /** A bank's open holds, and its accounts with credit, are summed only if it has no more. */
   static final int MOST_SUMMED = 20_000;
 
-  /** A page takes no further bank once it has summed this many rows. */
+  /** Nor if they are larger than this, which with long messages comes first. */
+  private static final int MOST_SUMMED_BYTES = 32 << 20;
+
+  /** A page takes no further bank once it has summed this many rows, or this many bytes. */
   private static final int ROWS_PER_PAGE = 5_000;
+
+  private static final int BYTES_PER_PAGE = 8 << 20;
+  private static final int ROWS_PER_SCAN = 500;
 
   private Liquidity() {}
 
@@ -59,20 +65,32 @@ public final class Liquidity {
   /** Some totals. The last page has no {@code next}. */
   public record Page(List<Total> liquidity, @Nullable Bytes next, boolean more) {}
 
-  /** A bank's rows of one table, summed by currency. */
-  private record Sums(Map<String, BigInteger> byCurrency, int rows) {
+  /** A bank's rows of one table, summed by currency. The sums are null if those are too much. */
+  private record Sums(@Nullable Map<String, BigInteger> byCurrency, int rows, long bytes) {
     static Sums of(
         Transaction tx, Table table, String bank, Function<Row, Map.Entry<String, Long>> amount) {
-      List<Row> rows = tx.scan(table, KeyRange.prefix(Keys.bank(bank)), MOST_SUMMED + 1);
       Map<String, BigInteger> sums = new HashMap<>();
-      rows.stream()
-          .map(amount)
-          .forEach(each -> sums.merge(each.getKey(), big(each.getValue()), BigInteger::add));
-      return new Sums(sums, rows.size());
+      KeyRange rest = KeyRange.prefix(Keys.bank(bank));
+      int rows = 0;
+      long bytes = 0;
+      while (rows <= MOST_SUMMED && bytes <= MOST_SUMMED_BYTES) {
+        List<Row> some = tx.scan(table, rest, ROWS_PER_SCAN);
+        for (Row row : some) {
+          Map.Entry<String, Long> each = amount.apply(row);
+          sums.merge(each.getKey(), big(each.getValue()), BigInteger::add);
+          rows++;
+          bytes += row.value().length();
+        }
+        if (some.size() < ROWS_PER_SCAN) {
+          return new Sums(rows > MOST_SUMMED ? null : sums, rows, bytes);
+        }
+        rest = rest.after(some.get(some.size() - 1).key());
+      }
+      return new Sums(null, rows, bytes);
     }
 
     @Nullable BigInteger in(String currency) {
-      return rows > MOST_SUMMED ? null : byCurrency.getOrDefault(currency, BigInteger.ZERO);
+      return byCurrency == null ? null : byCurrency.getOrDefault(currency, BigInteger.ZERO);
     }
   }
 
@@ -93,14 +111,16 @@ public final class Liquidity {
     List<Total> totals = new ArrayList<>();
     BankSums sums = null;
     int summed = 0;
+    long bytes = 0;
     for (Row row : funded.subList(0, Math.min(funded.size(), Queries.PAGE_ROWS))) {
       String bank = Keys.bankOf(row.key().asUtf8());
       if (sums == null || !sums.bank().equals(bank)) {
-        if (summed >= ROWS_PER_PAGE) {
+        if (summed >= ROWS_PER_PAGE || bytes >= BYTES_PER_PAGE) {
           break;
         }
         sums = sum(tx, bank);
         summed += sums.held().rows() + sums.credit().rows();
+        bytes += sums.held().bytes() + sums.credit().bytes();
       }
       totals.add(total(tx, row, sums));
     }

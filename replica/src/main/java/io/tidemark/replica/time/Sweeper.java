@@ -19,14 +19,18 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Walks the tables of the applications' {@link Sweep}s, a page at a time, notes the rows that fall
  * due soon, and sends their calls when they do. So a row that a walk has seen does not wait for the
  * next. All this is only in memory, and a new leader starts from the top. One thread drives it.
+ *
+ * <p>Each sweep has a walk and notes of its own, so that a large table delays no other sweep.
  */
 public final class Sweeper {
   /** A page's calls are all that is ever in flight. */
@@ -35,21 +39,20 @@ public final class Sweeper {
   /** It is longer than a round of ten million rows takes. */
   private static final Duration LOOK_AHEAD = Duration.ofMinutes(20);
 
-  /** Beyond this many, the latest are left for a later round. */
+  /** The sweeps share this many notes. Beyond its part, a sweep's latest wait for a later round. */
   private static final int MOST_NOTED = 100_000;
 
-  /** A row to look at again at that time. {@code sweep} is a place in the list of sweeps. */
-  private record Note(Instant due, int sweep, Bytes key) {}
+  /** While other walks go on, a table is walked again this long after its own has ended. */
+  private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
 
-  private final NavigableSet<Note> notes =
-      new TreeSet<>(
-          Comparator.comparing(Note::due).thenComparingInt(Note::sweep).thenComparing(Note::key));
+  /** A row to look at again at that time. */
+  private record Note(Instant due, Bytes key) {}
+
+  private final List<Walk> walks = new ArrayList<>();
   private final Principal self;
   private final Consumer<List<Write>> proposer;
   private final Runnable onAnswered;
   private final AtomicInteger inFlight = new AtomicInteger();
-  private int place;
-  private Bytes from = Bytes.EMPTY;
 
   /** {@code onAnswered} runs, on any thread, when the last call of a page has its answer. */
   public Sweeper(Principal self, Consumer<List<Write>> proposer, Runnable onAnswered) {
@@ -68,58 +71,44 @@ public final class Sweeper {
    * round.
    */
   public boolean step(List<Sweep> sweeps, Reader committed, Instant now) {
-    boolean walking = place < sweeps.size();
+    follow(sweeps);
+    walks.forEach(walk -> walk.restartIfRested(now));
+    // The walk that has read least goes first. It rests at its end, so no other starves.
+    Optional<Walk> next =
+        walks.stream()
+            .filter(walk -> walk.endedAt == null)
+            .min(Comparator.comparingInt(walk -> walk.pages));
     try {
-      if (walking) {
-        noteNextPage(sweeps, committed, now.plus(LOOK_AHEAD));
-      }
+      next.ifPresent(walk -> walk.noteNextPage(committed, now));
     } finally {
-      sendDue(sweeps, committed, now);
+      sendDue(committed, now);
     }
-    if (walking || isAnyDue(now)) {
+    if (next.isPresent() || isAnyDue(now)) {
       return true;
     }
-    place = 0;
+    walks.forEach(Walk::restart);
     return false;
   }
 
-  private void noteNextPage(List<Sweep> sweeps, Reader committed, Instant horizon) {
-    int walked = place++;
-    Sweep sweep = sweeps.get(walked);
-    KeyRange rest = new KeyRange(from, null);
-    from = Bytes.EMPTY;
-    List<Row> page = committed.scan(sweep.table(), rest, PAGE_ROWS);
-    for (Row row : page) {
-      Instant due = sweep.due().at(row);
-      if (due != null
-          && due.isBefore(horizon)
-          && notes.add(new Note(due, walked, row.key()))
-          && notes.size() > MOST_NOTED) {
-        notes.removeLast();
+  private void follow(List<Sweep> sweeps) {
+    walks.subList(Math.min(walks.size(), sweeps.size()), walks.size()).clear();
+    for (int i = 0; i < sweeps.size(); i++) {
+      if (i == walks.size()) {
+        walks.add(new Walk(sweeps.get(i)));
       }
-    }
-    if (page.size() == PAGE_ROWS) {
-      place = walked;
-      from = page.getLast().key().successor();
+      walks.get(i).sweep = sweeps.get(i);
     }
   }
 
-  /** Reads each row again, since it or the sweeps may have changed since it was noted. */
-  private void sendDue(List<Sweep> sweeps, Reader committed, Instant now) {
+  /** The sweeps take turns, a row at a time. */
+  private void sendDue(Reader committed, Instant now) {
     List<Write> calls = new ArrayList<>();
     try {
-      for (int taken = 0; taken < PAGE_ROWS && isAnyDue(now); taken++) {
-        Note note = notes.removeFirst();
-        if (note.sweep < sweeps.size()) {
-          Sweep sweep = sweeps.get(note.sweep);
-          for (Row row : committed.scan(sweep.table(), KeyRange.only(note.key), 1)) {
-            Instant due = sweep.due().at(row);
-            if (due != null && !due.isAfter(now)) {
-              var call =
-                  new Operation.Call(sweep.procedure(), Json.write(sweep.arguments().apply(row)));
-              calls.add(new Call(Request.ofSweep(self, call)));
-            }
-          }
+      for (int turn = 0, taken = 0; taken < PAGE_ROWS && isAnyDue(now); turn++) {
+        Walk walk = walks.get(turn % walks.size());
+        if (walk.isAnyDue(now)) {
+          taken++;
+          walk.callFirstNoted(committed, now, calls);
         }
       }
     } finally {
@@ -131,7 +120,70 @@ public final class Sweeper {
   }
 
   private boolean isAnyDue(Instant now) {
-    return !notes.isEmpty() && !notes.first().due.isAfter(now);
+    return walks.stream().anyMatch(walk -> walk.isAnyDue(now));
+  }
+
+  /** How far one sweep has come in its table, and the rows that it has noted. */
+  private final class Walk {
+    private final NavigableSet<Note> notes =
+        new TreeSet<>(Comparator.comparing(Note::due).thenComparing(Note::key));
+    private Sweep sweep;
+    private Bytes from = Bytes.EMPTY;
+    private int pages;
+    private @Nullable Instant endedAt;
+
+    Walk(Sweep sweep) {
+      this.sweep = sweep;
+    }
+
+    void restart() {
+      from = Bytes.EMPTY;
+      pages = 0;
+      endedAt = null;
+    }
+
+    /** The clocks may have been set back meanwhile. */
+    void restartIfRested(Instant now) {
+      if (endedAt != null && endedAt.until(now).abs().compareTo(BETWEEN_ROUNDS) >= 0) {
+        restart();
+      }
+    }
+
+    void noteNextPage(Reader committed, Instant now) {
+      endedAt = now;
+      pages++;
+      Instant horizon = now.plus(LOOK_AHEAD);
+      List<Row> page = committed.scan(sweep.table(), new KeyRange(from, null), PAGE_ROWS);
+      for (Row row : page) {
+        Instant due = sweep.due().at(row);
+        if (due != null
+            && due.isBefore(horizon)
+            && notes.add(new Note(due, row.key()))
+            && notes.size() > MOST_NOTED / walks.size()) {
+          notes.removeLast();
+        }
+      }
+      if (page.size() == PAGE_ROWS) {
+        endedAt = null;
+        from = page.getLast().key().successor();
+      }
+    }
+
+    boolean isAnyDue(Instant now) {
+      return !notes.isEmpty() && !notes.first().due.isAfter(now);
+    }
+
+    /** Reads the row again, since it or the sweep may have changed since it was noted. */
+    void callFirstNoted(Reader committed, Instant now, List<Write> calls) {
+      for (Row row : committed.scan(sweep.table(), KeyRange.only(notes.removeFirst().key), 1)) {
+        Instant due = sweep.due().at(row);
+        if (due != null && !due.isAfter(now)) {
+          var call =
+              new Operation.Call(sweep.procedure(), Json.write(sweep.arguments().apply(row)));
+          calls.add(new Call(Request.ofSweep(self, call)));
+        }
+      }
+    }
   }
 
   /** Whatever becomes of it, the next round shows whether its row is still due. */

@@ -90,6 +90,22 @@ class SweeperTest {
         .containsExactly("1");
   }
 
+  @Test
+  void aLargeTableDoesNotDelayTheNextWalkOfASmallOne() {
+    Table small = Table.of("small", Table.Layout.LARGE);
+    var sweeps =
+        List.of(
+            new Sweep(small, "p", _ -> Instant.EPOCH, Row::key),
+            new Sweep(DUE, "p", _ -> null, Row::key));
+    step(sweeps);
+    step(sweeps);
+    store.put(small, Bytes.utf8("new"), Bytes.EMPTY);
+
+    step(sweeps, Instant.EPOCH.plusSeconds(1));
+
+    assertThat(sent).singleElement().matches(write -> write.request().isSweep());
+  }
+
   private boolean step(List<Sweep> sweeps) {
     return step(sweeps, Instant.EPOCH);
   }

@@ -16,6 +16,7 @@ import io.tidemark.ledger.Grant;
 import io.tidemark.ledger.Hold;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Limit;
+import io.tidemark.ledger.Liquidity;
 import io.tidemark.ledger.Netting;
 import io.tidemark.ledger.Open;
 import io.tidemark.ledger.Queries;
@@ -236,6 +237,29 @@ class LedgerOnTheStoreTest {
     var page =
         Json.read(store.call(EAST, Ledger.STATEMENT, query).result().json(), Statements.Page.class);
     assertThat(page.entries()).hasSize(71).allMatch(entry -> "wages".equals(entry.message()));
+  }
+
+  @Test
+  void oneBanksLongHoldsCostOnlyItsOwnSumOfThem() {
+    asAdmin(batch(new Batch.Call(Ledger.FUND, new Fund("east/1", 9000, "EUR", null))));
+    String message = "m".repeat(8192);
+    for (int i = 0; i < 9000; i++) {
+      answer(Ledger.HOLD, new Hold("east/h" + i, "east/1", "east/2", 1, "EUR", null, message));
+      if (i % 500 == 0) {
+        store.commit();
+      }
+    }
+    List<Long> held = new ArrayList<>();
+    var page = new Liquidity.Page(List.of(), null, true);
+    while (page.more()) {
+      var query = new Liquidity.Query(null, page.next());
+      page =
+          Json.read(
+              store.call(EmbeddedStore.OWNER, Ledger.LIQUIDITY, query).result().json(),
+              Liquidity.Page.class);
+      page.liquidity().forEach(total -> held.add(total.held()));
+    }
+    assertThat(held).containsExactly(null, 0L);
   }
 
   private static Open inCurrencies(String bank, int count) {
