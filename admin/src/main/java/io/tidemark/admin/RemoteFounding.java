@@ -8,6 +8,7 @@ import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.replica.founding.FoundingOrder.Restore;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.HistoryPin.Pinned;
+import io.tidemark.server.transfer.Restoration;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.FoundReply;
 import io.tidemark.wire.v1.FoundRequest;
@@ -117,6 +118,11 @@ public final class RemoteFounding {
             "this cluster continues another, and no node has been restored. Stop one, empty its data"
                 + " folder, run 'tidemark restore' on its machine, and start it");
       }
+    } else {
+      Restoration.awaitClock(
+          restore.mark().term(),
+          restore.node() + " was restored",
+          "empty its data folder, undo any take-over, and restore again");
     }
     return new FoundingOrder(any.lineage(), Membership.NEWEST_PROTOCOL, ids, restore);
   }

@@ -2,7 +2,7 @@ package io.tidemark.server.transfer;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
-import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
@@ -36,6 +36,7 @@ import io.tidemark.store.period.EarlyRetirement;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +58,8 @@ import org.jspecify.annotations.Nullable;
  * @param parent the history that was restored; null for a backup of 0.1.0, which names none
  */
 public record Restoration(TxId restored, TxId position, TxId retired, @Nullable HistoryId parent) {
+  private static final Duration MOST_CLOCK_LAG = Duration.ofMinutes(1);
+
   /** Fills an empty engine. */
   public interface Loader {
     /** Returns the term history through the engine's position. */
@@ -259,15 +262,34 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
   /**
    * The old cluster may have gone on after the backup, and the backup may have been restored
    * before, even from a copy of the same folder. So terms start at the present millisecond. That is
-   * above all terms of an earlier cluster, unless it held an election every millisecond. A clock
-   * that is behind gives way to the time of {@code init}.
+   * above all terms of an earlier cluster, unless it held an election every millisecond. Only the
+   * clock tells two such restores apart, so it must not be behind the time of {@code init}.
    */
   public static long firstTerm(NodeConfig config, long highestOldTerm) throws IOException {
 
     Instant made =
         CertificateAuthority.issuedAt(Pem.readCertificates(config.tls().ca()).getFirst());
-    return Longs.max(
-        System.currentTimeMillis(), made.toEpochMilli(), config.incarnation(), highestOldTerm + 1);
+    awaitClock(
+        Math.max(made.toEpochMilli(), config.incarnation()),
+        "the cluster's folder was made",
+        "run 'tidemark init' again");
+    return Math.max(System.currentTimeMillis(), highestOldTerm + 1);
+  }
+
+  /**
+   * Waits until this machine's clock has passed the time of an earlier step, and refuses if that
+   * would take over a minute. With terms from the future, later restores and recoveries could not
+   * go by their dates, and would issue the same IDs.
+   */
+  public static void awaitClock(long millis, String step, String redo) throws IOException {
+    var lag = Duration.ofMillis(millis - System.currentTimeMillis());
+    if (lag.compareTo(MOST_CLOCK_LAG) > 0) {
+      throw new IOException(
+          ("%s at %s, and this machine's clock says %s. Set the wrong clock right; if it was the other"
+                  + " machine's, %s")
+              .formatted(step, Instant.ofEpochMilli(millis), Instant.now(), redo));
+    }
+    Uninterruptibles.sleepUninterruptibly(lag.plusMillis(1));
   }
 
   /** Refuses an incarnation that was made before one of the same cluster reached this term. */

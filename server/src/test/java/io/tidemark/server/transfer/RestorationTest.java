@@ -136,6 +136,16 @@ class RestorationTest {
         .isEqualTo(new TxId(7, 20));
   }
 
+  @Test
+  void aFolderFromTheFutureIsRefusedAsEveryRestoreIntoItWouldIssueTheSameIds() throws IOException {
+    NodeConfig early = successorOf("c0").withHistory(System.currentTimeMillis() + 3_600_000, null);
+    var in = new ByteArrayInputStream(backup);
+
+    assertThatThrownBy(() -> Restoration.run(new Restore(in), early, Hindsight.NONE, false))
+        .hasMessageContaining("Set the wrong clock right");
+    assertThat(early.data()).doesNotExist();
+  }
+
   private NodeConfig successorOf(String cluster) throws IOException {
     NodeConfig node = network.certified("n1");
     return new NodeConfig(

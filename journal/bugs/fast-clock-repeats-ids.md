@@ -1,0 +1,19 @@
+# One fast clock made two restores, or two recoveries, issue the same IDs
+
+Kind: wrong answer. State: fixed.
+
+**Found by** an independent tester (a model), on real nodes.
+
+**How it showed.** `init --from` ran on a workstation whose clock was ten minutes fast. Two restores into copies of that folder gave ten payments the same IDs, and the lost ones were reported Committed. So did two recoveries after one such restore.
+
+**Cause.** Only the date tells such events apart. A restore took the later of its clock and the time of `init`, which was then a constant. A recovery's date lay before that first term, and so had no effect either.
+
+**Fix.** No cluster begins with terms from the future. A restore refuses a folder that was made more than a minute ahead of its own clock, and waits out anything less. `found` does the same with the time of the restore. So each of the two clocks checks the other, in both directions.
+
+**Test.** `RestorationTest.aFolderFromTheFutureIsRefusedAsEveryRestoreIntoItWouldIssueTheSameIds`. No test gives `found` a wrong clock.
+
+**Cost.** The operator must set the wrong clock right first, and repeat that machine's step.
+
+**Ruled out,** by reasoning. Spreading the terms above the future time makes them differ, but in a span of hours, during which no further restore is possible. It also loses their order, by which a lost ID is `LOST` and not Invalid.
+
+**What is left.** If one machine runs every step, and its clock is set back afterwards, there was no second clock to ask.
