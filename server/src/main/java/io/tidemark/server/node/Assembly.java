@@ -194,6 +194,13 @@ final class Assembly implements AutoCloseable {
       var installation = new Installation(storage, store, core, disks.betweenDrains());
       repair = new Repair(config, storage, transfers, installation);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
+      peers
+          .dismissals()
+          .exchangeHeads(
+              () -> replica.replicaStatus().head(),
+              (head, peer) -> {
+                var _ = replica.show(head, peer.principal().name(), peer.serial());
+              });
       var signingHost =
           new NodeSigning(() -> this.config, () -> members, signer, revocations, peers);
       var receipts =

@@ -24,6 +24,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +133,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         result.completeExceptionally(done.cause());
         return;
       }
-      identity = authenticator.identify(tls.engine().getSession());
+      Identity node = authenticator.identify(tls.engine().getSession());
+      if (!authenticator.isInGoodStanding(node)) {
+        send(context.channel(), authenticator.dismissals().toRevokedNode());
+        throw new SSLPeerUnverifiedException(
+            "the certificate of " + node.principal() + " is revoked or has expired");
+      }
+      identity = node;
       if (request != null) {
         send(context.channel(), request);
       }
@@ -149,6 +156,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     String peer = identity.principal().name();
     try {
       Greeting theirs = Greeting.parseFrom(frame.nioBuffer());
+      authenticator.dismissals().hear(theirs, identity);
       int version = authenticator.agreeWith(theirs);
       check.require(new NodeId(peer, identity.generation()), theirs.getProcess());
       OpenLane open = authenticator.lane(request == null ? theirs : request);
@@ -172,7 +180,13 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
                   .addListener(_ -> handOver(channel, connection, greeted.isSuccess())));
     } catch (IOException e) {
       if (request == null) {
-        send(channel, Greeting.newBuilder().setRefusal(String.valueOf(e.getMessage())).build());
+        send(
+            channel,
+            authenticator
+                .dismissals()
+                .toAnyNode()
+                .setRefusal(String.valueOf(e.getMessage()))
+                .build());
       }
       throw new RefusedException(peer, e);
     }

@@ -11,7 +11,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
-import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 
 /** Knows who may be connected, and what they must agree on. */
@@ -20,6 +19,7 @@ final class PeerAuthenticator {
   private final Predicate<Identity> revoked;
   private final ProtocolVersions versions;
   private final long incarnation;
+  private final Dismissals dismissals;
   private final long process = new SecureRandom().nextLong();
   private final Map<String, OpenLane> lanes = new HashMap<>();
 
@@ -33,6 +33,7 @@ final class PeerAuthenticator {
     this.revoked = revoked;
     this.versions = versions;
     this.incarnation = incarnation;
+    dismissals = new Dismissals(incarnation);
     open.forEach(lane -> lanes.put(lane.lane().name(), lane));
   }
 
@@ -46,11 +47,11 @@ final class PeerAuthenticator {
   }
 
   Greeting greeting(String lane, int stream) {
-    return Greeting.newBuilder()
+    return dismissals
+        .toAnyNode()
         .setOldestVersion(versions.oldest())
         .setNewestVersion(versions.newest())
         .setProcess(process)
-        .setIncarnation(incarnation)
         .setLane(lane)
         .setStream(stream)
         .build();
@@ -70,14 +71,13 @@ final class PeerAuthenticator {
     return version;
   }
 
-  /** Who completed this handshake, provided that it is a node in good standing. */
+  /** Who completed this handshake, provided that it is a node. It may be revoked. */
   Identity identify(SSLSession session) throws IOException {
-    Identity identity = tls.identifyNode(session);
-    if (!isInGoodStanding(identity)) {
-      throw new SSLPeerUnverifiedException(
-          "the certificate of " + identity.principal() + " is revoked or has expired");
-    }
-    return identity;
+    return tls.identifyNode(session);
+  }
+
+  Dismissals dismissals() {
+    return dismissals;
   }
 
   boolean isInGoodStanding(Identity identity) {

@@ -12,6 +12,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.Compression;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
@@ -155,6 +156,27 @@ public final class Peers implements AutoCloseable {
   /** Takes up changed addresses, links to new members, and drops those that have left. */
   public void reconfigure(NodeConfig changed) {
     sockets.setUpLoop().execute(() -> takeUp(changed));
+  }
+
+  public Dismissals dismissals() {
+    return authenticator.dismissals();
+  }
+
+  /**
+   * Greets whichever node is at an address, and hangs up. It does not wait, and ignores failure.
+   */
+  public void greet(Address address) {
+    var request =
+        authenticator.greeting(Lane.CONTROL.name(), 0).toBuilder()
+            .setRefusal("it has only come to greet")
+            .build();
+    var _ =
+        sockets
+            .connect(address)
+            .thenCompose(
+                channel ->
+                    Handshake.begin(channel, tls.toPeers(), authenticator, request, (_, _) -> {}))
+            .thenAccept(Connection::close);
   }
 
   /** Whether a message to {@code peer} on this lane would be sent now. */

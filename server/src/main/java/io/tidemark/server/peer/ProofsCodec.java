@@ -77,7 +77,7 @@ final class ProofsCodec {
         : Floor.atLeast(MessageCodec.decode(in.getAtLeast()));
   }
 
-  private static Peer.Proofs.Head.Builder encode(Head head) {
+  static Peer.Proofs.Head.Builder encode(Head head) {
     return Peer.Proofs.Head.newBuilder()
         .setEpoch(encode(head.epoch()))
         .setId(MessageCodec.encode(head.id()))
@@ -86,7 +86,7 @@ final class ProofsCodec {
         .setTermHash(head.termHash());
   }
 
-  private static Head decode(Peer.Proofs.Head in) {
+  static Head decode(Peer.Proofs.Head in) {
     return new Head(
         decode(in.getEpoch()),
         MessageCodec.decode(in.getId()),
