@@ -68,7 +68,7 @@ public final class ArchiveCycle {
     this.archive = archive;
     this.host = host;
     var access = new ArchiveAccess(archive, new NewArchive(notes));
-    watch = new ArchiveWatch(archive, access, notes, host::nowNanos);
+    watch = new ArchiveWatch(archive, settings.url(), access, notes, host::nowNanos);
     this.settings = settings;
     this.notes = notes;
     this.log = log;

@@ -11,6 +11,7 @@ import io.tidemark.log.meta.Stored;
 import io.tidemark.server.archive.ArchiveAccess.Decision;
 import io.tidemark.server.archive.ArchiveAccess.Use;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,10 +35,31 @@ final class ArchiveWatch {
 
   private record Look(@Nullable Use use, ArchiveEvidence evidence, long nanos) {}
 
+  /** Why the node was stopped, and by which URL's archive. Release 0.3.0 noted no URL. */
+  private record StopNote(String reason, String url) {
+    static StopNote parse(String text) {
+      String[] lines = text.split("\n", 2);
+      return new StopNote(lines[0], lines.length == 1 ? "" : lines[1]);
+    }
+
+    String text() {
+      return reason + "\n" + url;
+    }
+
+    String reasonElsewhere() {
+      return "%s. That is recorded in %s, and no other url ends the stop".formatted(reason, url);
+    }
+  }
+
   private final Archive archive;
+  private final String url;
   private final ArchiveAccess access;
   private final LongSupplier clock;
-  private final MetaFile<String> stopNote;
+  private final MetaFile<StopNote> stopNote;
+
+  /** Only the place that had a take-over can show that it was undone. Any other may be stale. */
+  private final boolean isStoppedElsewhere;
+
   private volatile Look latest = new Look(null, SILENT, 0);
   private volatile boolean isWaived;
   private volatile Epochs epochs = Epochs.NONE;
@@ -45,14 +67,20 @@ final class ArchiveWatch {
   private volatile Optional<LogPosition> contradiction = Optional.empty();
 
   /** A node that was stopped when it last reached the archive finds that in its {@code notes}. */
-  ArchiveWatch(Archive archive, ArchiveAccess access, Disk notes, LongSupplier nanoClock) {
+  ArchiveWatch(Archive archive, URI url, ArchiveAccess access, Disk notes, LongSupplier nanoClock) {
     this.archive = archive;
+    this.url = url.toString();
     this.access = access;
     this.clock = nanoClock;
-    stopNote = MetaFile.ofText(notes, "stopped", STOP_NOTE, text -> text, text -> text);
-    Stored<String> noted = stopNote.read();
+    stopNote = MetaFile.ofText(notes, "stopped", STOP_NOTE, StopNote::text, StopNote::parse);
+    Stored<StopNote> noted = stopNote.read();
+    StopNote note =
+        noted
+            .ifSound()
+            .orElse(new StopNote("another history had the archive at the last look", ""));
+    isStoppedElsewhere = !note.url.isEmpty() && !note.url.equals(this.url);
     if (!noted.isAbsent()) {
-      String reason = noted.ifSound().orElse("another history had the archive at the last look");
+      String reason = isStoppedElsewhere ? note.reasonElsewhere() : note.reason;
       latest = new Look(Use.STOPS, without(State.TAKEN_OVER, reason), 0);
     }
   }
@@ -63,6 +91,9 @@ final class ArchiveWatch {
    * @param checked how far this node has compared the archive with its log
    */
   void look(ArchiveAccess.Self self, TxId checked) throws IOException {
+    if (isStoppedElsewhere) {
+      return;
+    }
     try {
       Decision decision = access.decide(self);
       ArchiveEvidence found =
@@ -74,7 +105,7 @@ final class ArchiveWatch {
       publish(decision.use(), found);
       isWaived = false;
       if (decision.use() == Use.STOPS) {
-        stopNote.tryUpdate(decision.reason());
+        stopNote.tryUpdate(new StopNote(decision.reason(), url));
       } else {
         stopNote.delete();
       }

@@ -119,7 +119,9 @@ public final class Succession {
     }
     long own = archive.incarnation();
     for (long other : incarnations()) {
-      requireNotLeft(other);
+      if (!isSucceeded(other)) {
+        requireNotLeft(other);
+      }
       long tookOver = takeOverBy(other).map(TakeOver::firstTerm).orElse(0L);
       if (tookOver >= own
           || (other != own
@@ -151,6 +153,59 @@ public final class Succession {
   public void leaveFor(URI url) throws IOException {
     byte[] text = url.toString().getBytes(UTF_8);
     ArchiveIdentity.add(archive, Kind.LEFT, archive.key().nameOf(text), text);
+  }
+
+  /**
+   * The same for a move, which has put its ID into the other place. It replaces the records of
+   * earlier moves, where the store allows that.
+   */
+  void leaveFor(URI url, String move) throws IOException {
+    if (nextPlaces().contains(url)) {
+      return;
+    }
+    ArchiveIdentity.add(archive, Kind.LEFT, move, url.toString().getBytes(UTF_8));
+    try {
+      for (ArchiveIdentity.Entry earlier : departuresOf(archive.incarnation())) {
+        earlier.deleteFrom(archive);
+      }
+    } catch (IOException _) {
+      // Both places are named then, and the earlier leads on to the later.
+    }
+  }
+
+  /** Whether the archive's own incarnation has gone on in another place. */
+  boolean hasLeft() {
+    return !departuresOf(archive.incarnation()).isEmpty();
+  }
+
+  /** Where it has gone on, as far as those records can be read. */
+  List<URI> nextPlaces() throws IOException {
+    List<URI> urls = new ArrayList<>();
+    for (ArchiveIdentity.Entry left : departuresOf(archive.incarnation())) {
+      contentOf(left).ifPresent(url -> urls.add(URI.create(url.asUtf8())));
+    }
+    return urls;
+  }
+
+  private List<ArchiveIdentity.Entry> departuresOf(long incarnation) {
+    return departures().stream().filter(left -> left.incarnation() == incarnation).toList();
+  }
+
+  /** A place that also has a move's arrival has since become a mirror of where that move led. */
+  private List<ArchiveIdentity.Entry> departures() {
+    List<String> arrived =
+        identity.all(Kind.ARRIVING).stream().map(ArchiveIdentity.Entry::value).toList();
+    return identity.all(Kind.LEFT).stream()
+        .filter(left -> !arrived.contains(left.value()))
+        .toList();
+  }
+
+  /** Release 0.3.0 let such an incarnation mark its successor's archive as moved. */
+  private boolean isSucceeded(long incarnation) {
+    return chain.stream()
+        .anyMatch(
+            next ->
+                next.incarnation > incarnation && identity.historyOf(next.incarnation).isPresent());
   }
 
   /** Names the history that writes as the archive's own incarnation. */
@@ -202,10 +257,8 @@ public final class Succession {
 
   void requireNotLeft(long incarnation) throws IOException {
     List<String> urls = new ArrayList<>();
-    for (ArchiveIdentity.Entry left : identity.all(Kind.LEFT)) {
-      if (left.incarnation() == incarnation) {
-        urls.add(contentOf(left).map(Bytes::asUtf8).orElse("another place"));
-      }
+    for (ArchiveIdentity.Entry left : departuresOf(incarnation)) {
+      urls.add(contentOf(left).map(Bytes::asUtf8).orElse("another place"));
     }
     if (!urls.isEmpty()) {
       throw new ConflictException(
@@ -218,8 +271,8 @@ public final class Succession {
     if (isEmpty()) {
       throw new IOException("it has nothing of this cluster");
     }
-    for (ArchiveIdentity.Entry left : identity.all(Kind.LEFT).reversed()) {
-      if (left.incarnation() < archive.incarnation()) {
+    for (ArchiveIdentity.Entry left : departures().reversed()) {
+      if (left.incarnation() < archive.incarnation() && !isSucceeded(left.incarnation())) {
         Bytes url =
             contentOf(left)
                 .orElseThrow(

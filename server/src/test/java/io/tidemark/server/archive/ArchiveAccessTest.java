@@ -298,6 +298,35 @@ class ArchiveAccessTest {
     assertThat(watch(archive).evidence().state()).isEqualTo(State.NOT_REACHED);
   }
 
+  @Test
+  void anotherPlaceDoesNotLiftATakeOver() throws IOException {
+    found();
+    var stale = new FaultyStore(random);
+    stale.objects.putAll(store.objects);
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
+    watch(archive).look(FOUNDED, TxId.ZERO);
+
+    ArchiveWatch restarted = watch(new Archive(stale, archive.key(), "c", 0), "s3://stale");
+    restarted.look(FOUNDED, TxId.ZERO);
+
+    assertThat(restarted.evidence().state()).isEqualTo(State.TAKEN_OVER);
+    assertThat(restarted.evidence().detail()).contains("recorded in s3://place");
+  }
+
+  @Test
+  void theMoveOfAClusterThatWasTakenOverDoesNotBarItsSuccessorsArchive() throws IOException {
+    found();
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
+    assertThat(use(successors, RESTORED)).isEqualTo(Use.WRITES);
+    Succession.of(archive).leaveFor(URI.create("s3://stale"));
+    Archive third = archive.in(RESTORED_AT + 1);
+
+    assertThat(Succession.of(third).parentsNextPlace()).isEmpty();
+    Succession.of(third).takeOver(RESTORED_AT + 2, CUT, RESTORED_AT + 2);
+
+    assertThat(use(successors, RESTORED)).isEqualTo(Use.STOPS);
+  }
+
   private void failALook(ArchiveWatch watch) {
     store.faults = 1;
     assertThatThrownBy(() -> watch.look(FOUNDED, TxId.ZERO)).hasMessage("it is down");
@@ -314,8 +343,12 @@ class ArchiveAccessTest {
   }
 
   private ArchiveWatch watch(Archive place) {
+    return watch(place, "s3://place");
+  }
+
+  private ArchiveWatch watch(Archive place, String url) {
     return new ArchiveWatch(
-        place, new ArchiveAccess(place, permit()), permit().notes(), () -> nanos);
+        place, URI.create(url), new ArchiveAccess(place, permit()), permit().notes(), () -> nanos);
   }
 
   private NewArchive permit() {
