@@ -8,6 +8,7 @@ After a crash, run it again on the same input. It needs only Python's standard l
 """
 
 import argparse
+import base64
 import http.client
 import itertools
 import json
@@ -18,7 +19,7 @@ import time
 from collections import Counter
 from collections.abc import Iterable
 from typing import Any
-from urllib.parse import quote, urlsplit
+from urllib.parse import urlsplit
 
 Json = dict[str, Any]
 PATIENCE_SECONDS = 120
@@ -33,14 +34,17 @@ class Gateway:
         self._node = next(self._nodes)
 
     def pay(self, request_id: str, transfer: Json) -> Json | None:
-        """Returns the Committed outcome, which may be a decline, or None if it is forgotten."""
+        """Returns the Committed outcome, which may be a decline, or None if that is in doubt."""
         reply = self._post("call/ledger.transfer", transfer, {"Idempotency-Key": request_id})
         if "error" in reply and reply["error"] != "REQUEST_ID_REUSED":
             # A refusal speaks only for its own attempt. An earlier one may have paid, or yet may.
             print(f"{request_id}: {reply['message']}", file=sys.stderr)
-            reply = self._post(f"request/{quote(request_id, safe='')}/cancel", None, {})
-            if reply.get("error") == "TOO_OLD":
+            encoded = base64.urlsafe_b64encode(request_id.encode()).decode()
+            reply = self._post(f"request/{encoded}/cancel?keys=base64", None, {})
+            if reply.get("error") in ("TOO_OLD", "BAD_REQUEST", "TOO_LARGE"):
                 return None
+            # A cancel compares no arguments, so a payment that it finds may be another line's.
+            reply["unmatched"] = True
         return require(reply)
 
     def statement(self, account: str, since: str | None) -> Json:
@@ -66,7 +70,7 @@ class Gateway:
                 reply = json.loads(self._node.getresponse().read())
             except ssl.SSLCertVerificationError as error:
                 sys.exit(f"{self._node.host}: {error}")
-            except (OSError, http.client.HTTPException) as error:
+            except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
                 reply = {"error": "UNKNOWN", "message": str(error)}
             # HTTP 200 is not enough: an Invalid transaction has moved no money.
             unsettled = reply.get("error") == "UNKNOWN" or reply.get("status") == "Invalid"
@@ -102,6 +106,11 @@ def parse(line: str, account: str) -> tuple[str, Json]:
     return request_id, transfer
 
 
+def is_debit_of(transfer: Json, txid: str, entry: Json) -> bool:
+    due = (txid, transfer.get("to"), transfer["amount"], transfer.get("currency"))
+    return due == (entry["txid"], entry.get("counterparty"), -entry["amount"], entry["currency"])
+
+
 def differences(statement: Json, sent: dict[str, int], txids: set[str]) -> list[str]:
     """`sent` has what each request should have taken from the account, which is 0 if declined."""
     entries = statement["entries"]
@@ -135,6 +144,7 @@ def pay_all(gateway: Gateway, lines: Iterable[str], account: str, since: str | N
     sent: dict[str, int] = {}
     txids: set[str] = set()
     doubts: list[str] = []
+    unmatched: list[tuple[str, str, Json]] = []
     for number, line in enumerate(lines, 1):
         if not line.strip():
             continue
@@ -148,10 +158,18 @@ def pay_all(gateway: Gateway, lines: Iterable[str], account: str, since: str | N
             continue
         sent[request_id] = 0 if outcome["declined"] else transfer["amount"]
         txids.add(outcome["txid"])
+        if outcome.get("unmatched") and not outcome["declined"]:
+            unmatched.append((request_id, outcome["txid"], transfer))
+            continue
         verdict = outcome["result"]["declined"] if outcome["declined"] else "paid"
         print(request_id, outcome["txid"], verdict, flush=True)
 
     statement = gateway.statement(account, since)
+    for request_id, txid, transfer in unmatched:
+        if any(is_debit_of(transfer, txid, entry) for entry in statement["entries"]):
+            print(request_id, txid, "paid")
+        else:
+            doubts.append(f"{request_id} was refused, and {txid} may be another payment of that ID")
     if found := doubts + differences(statement, sent, txids):
         sys.exit("\n".join(found))
     print(f"reconciled {len(statement['entries'])} entries; closing balance {statement['closing']}")

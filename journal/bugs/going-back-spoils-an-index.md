@@ -10,6 +10,8 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** That activation waits until the log says that no node can go back. An index that is spoilt already is [found and built anew](new-index-keeps-a-deleted-row.md).
 
-**Test.** `UpgradesTest.anApplicationThatWasBuiltInWaitsUntilNoNodeCanGoBackToItsOldIndexes`.
+**A failed try.** At first the waiting node also reported the application as starting, and so was never ready. The manual has the operator wait for that before the next node, so the upgrade could not end. Rerunning the tester's case showed it.
+
+**Test.** `ApplicationStatusesTest`, and `UpgradesTest.anApplicationThatWasBuiltInWaitsUntilNoNodeCanGoBackToItsOldIndexes`.
 
 **Cost.** On upgraded nodes, such an application is `UNAVAILABLE` until the non-voters are upgraded or removed too.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 
 /**
  * What one node says of each application in its status.
@@ -33,13 +34,21 @@ public record ApplicationStatuses(
     return deployments.getOrDefault(application, Deployment.NEW);
   }
 
-  public List<ApplicationStatus> describe(HeldVersions own, Census census) {
+  /**
+   * One status for each application that is deployed or held.
+   *
+   * @param awaitsUpgrade whether a version of an application waits for other nodes to be upgraded.
+   *     It is then not starting, or a rolling upgrade would wait in vain for this node to be ready
+   */
+  public List<ApplicationStatus> describe(
+      HeldVersions own, Census census, BiPredicate<String, String> awaitsUpgrade) {
     SortedSet<String> names = new TreeSet<>(deployments.keySet());
     names.addAll(own.held().keySet());
-    return names.stream().map(name -> describe(name, own, census)).toList();
+    return names.stream().map(name -> describe(name, own, census, awaitsUpgrade)).toList();
   }
 
-  private ApplicationStatus describe(String name, HeldVersions own, Census census) {
+  private ApplicationStatus describe(
+      String name, HeldVersions own, Census census, BiPredicate<String, String> awaitsUpgrade) {
     Deployment deployment = of(name);
     String listed = own.listed().getOrDefault(name, Deployment.NONE);
     ApplicationStatus.Builder status =
@@ -54,7 +63,8 @@ public record ApplicationStatuses(
                 deployment.active().equals(Deployment.NONE)
                     && !listed.equals(Deployment.NONE)
                     && listed.equals(census.unanimous(name))
-                    && deployment.refused() == null);
+                    && deployment.refused() == null
+                    && !awaitsUpgrade.test(name, listed));
     if (deployment.next() != null) {
       status.setNext(deployment.next().version());
     }

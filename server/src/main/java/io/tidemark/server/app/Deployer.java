@@ -19,6 +19,8 @@ import io.tidemark.store.app.Upgrades;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
+import io.tidemark.wire.v1.ApplicationStatus;
+import io.tidemark.wire.v1.Wait;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +99,13 @@ public final class Deployer {
     boolean hasWaited = nowNanos - startNanos > SILENCE_NANOS;
     return new Census(
         fresh, isComplete, isComplete || (hasWaited && 2 * fresh.size() > voters.size()));
+  }
+
+  /** What this node says of each application. It never waits for the disk. */
+  public List<ApplicationStatus> describe(
+      ApplicationStatuses known, List<String> voters, long nowNanos) {
+    return known.describe(
+        catalogs.library().holdings(), census(voters, nowNanos), upgrades::awaitsClustersUpgrade);
   }
 
   /** Call it from one thread, which may wait for the disk. */

@@ -80,8 +80,7 @@ final class Deploying implements AutoCloseable {
 
   /** As of the last check. It never waits for the disk. */
   List<ApplicationStatus> statuses() {
-    return known.describe(
-        catalogs.library().holdings(), deployer.census(voters, BootClock.nowNanos()));
+    return deployer.describe(known, voters, BootClock.nowNanos());
   }
 
   @Override

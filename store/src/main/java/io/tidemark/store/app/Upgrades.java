@@ -103,7 +103,7 @@ public final class Upgrades {
       boolean counts =
           (census.isComplete()
                   || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed)))
-              && (isClusterUpgraded.getAsBoolean() || !wasBuiltIn(name, listed));
+              && !awaitsClustersUpgrade(name, listed);
       if (listed != null && counts && !listed.equals(now.agreed())) {
         if (keepsOperatorsChoice(now, listed, state)) {
           return tx -> now.withAgreed(listed).store(name, tx);
@@ -187,6 +187,11 @@ public final class Upgrades {
     return deployment.versionsInUse().stream()
         .map(version -> StoredJars.find(state, version))
         .anyMatch(stored -> stored != null && stored.deployed());
+  }
+
+  /** Whether a listed version cannot become active while a node may still go back to 0.2.0. */
+  public boolean awaitsClustersUpgrade(String application, @Nullable String version) {
+    return !isClusterUpgraded.getAsBoolean() && wasBuiltIn(application, version);
   }
 
   private boolean wasBuiltIn(String application, @Nullable String version) {
