@@ -143,6 +143,11 @@ public final class ArchiveRestore {
     var log = new ArchivedLog(part, _ -> {});
     // Read first, as the cluster may still be writing.
     LogReach reach = LogReach.of(part);
+    TxId latest =
+        ChunkHead.recent(part).stream()
+            .map(ChunkHead.Listed::end)
+            .max(TxId::compareTo)
+            .orElse(TxId.ZERO);
     Optional<Archive.Span> last = part.lastSpan();
     if (last.isEmpty()) {
       succession.requireNotLeft(incarnation);
@@ -157,6 +162,12 @@ public final class ArchiveRestore {
           "the archive has no log of incarnation %d. %s".formatted(incarnation, advice));
     }
     LogChunk chunk = lastChunk(part, last.get(), millis);
+    // Under release 0.3.0, a leader that was given up could write beside the recovered cluster.
+    if (latest.term() > chunk.end().term() && latest.seqno() <= chunk.end().seqno()) {
+      throw new IOException(
+          "the archive ends at %s, which a recovery gave up. For the history that was kept, restore to %s"
+              .formatted(chunk.end(), latest));
+    }
     if (chunk.millis() <= millis) {
       succession.requireNotLeft(incarnation);
       reach.requireEndAt(chunk.end(), "To do without them, restore to " + chunk.end());

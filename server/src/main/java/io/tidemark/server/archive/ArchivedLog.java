@@ -15,9 +15,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,11 +70,12 @@ final class ArchivedLog {
 
   /** A recovery is recorded before its part has anything, so the records are read last. */
   private Layout readLayout() throws IOException {
-    List<Long> parts =
-        Stream.concat(archive.incarnations().stream(), Stream.of(archive.incarnation()))
-            .distinct()
-            .toList();
-    var read = new Layout(parts, Epochs.of(ArchiveIdentity.read(archive)));
+    var parts = new TreeSet<>(archive.incarnations());
+    parts.add(archive.incarnation());
+    Epochs epochs = Epochs.of(ArchiveIdentity.read(archive));
+    // An incarnation may have archived nothing before its first recovery.
+    epochs.recoveries().forEach(recovery -> parts.add(recovery.incarnation()));
+    var read = new Layout(List.copyOf(parts), epochs);
     layout = read;
     return read;
   }

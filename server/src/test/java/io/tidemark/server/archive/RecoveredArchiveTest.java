@@ -8,6 +8,8 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.TermHistory;
+import io.tidemark.server.transfer.Restoration;
 import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
@@ -122,6 +124,45 @@ class RecoveredArchiveTest {
 
     assertThat(archive.incarnations()).containsExactly(0L);
     assertRestoresTheEndOf(kept);
+  }
+
+  @Test
+  void whereAnEarlierReleaseLeftBothHistoriesInOnePartTheLongerDoesNotPassForTheEnd()
+      throws IOException {
+    var apart = new FaultyStore(random);
+    apart.objects.putAll(store.objects);
+    ArchivedCluster kept = old.branchAt(cut.seqno(), new Archive(apart, archive.key(), "c", 0));
+    kept.recover();
+    withoutLooking(kept);
+    TxId end = commit(kept);
+    while (old.committed.position().seqno() <= end.seqno()) {
+      old.commit();
+    }
+    old.settle();
+    apart.objects.forEach(store.objects::putIfAbsent);
+
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
+        .hasMessageContaining("restore to " + end);
+    assertThat(stateOf(ArchiveRestore.to(archive, end)))
+        .isEqualTo(StateDigest.of(kept.committed.view()));
+  }
+
+  @Test
+  void whatARehearsalCommittedBeforeItsRecoveryIsFoundAfterItsTakeOver() throws IOException {
+    var engine = new MemoryEngine();
+    TermHistory terms =
+        ArchiveRestore.to(archive, cut)
+            .into(engine, scratch.resolve("restored"), new AtOnce(Runnable::run, 3), _ -> {});
+    LogPosition mark = Restoration.resume(engine, terms, old.millis, Map.of());
+    var rehearsal =
+        new ArchivedCluster(archive.in(old.millis), engine, mark, null, random, scratch);
+    rehearsal.commit();
+    rehearsal.recover();
+    rehearsal.takeOver();
+    commit(rehearsal.withCycles());
+
+    assertThat(new ArchivedLog(archive, _ -> {}).read(rehearsal.terms(), mark.seqno(), 1000))
+        .isNotEmpty();
   }
 
   @Test
