@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.grpc.Channel;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.client.grpc.DirectChannel;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.Leadership;
@@ -88,6 +89,9 @@ final class Link implements Environment.Listener {
   /** Whether all that it holds has been queued to go elsewhere too. */
   boolean left;
 
+  /** When to do that again, as something found no other node and stayed. */
+  long leaveAgainAtNanos = Alarm.NEVER;
+
   /**
    * Whether writes wait to hear of a leader from this node. It then counts as owing an answer, as a
    * connection that died with its machine's power looks just like one that has no news.
@@ -118,6 +122,7 @@ final class Link implements Environment.Listener {
   private long pingedAtNanos = Alarm.NEVER;
   private long nextPingNanos;
   private boolean overdue;
+  private boolean isUsedUp;
 
   /** The end of its grace, once another node has answered in time while it was overdue. */
   private long outdoneAtNanos = Alarm.NEVER;
@@ -241,7 +246,13 @@ final class Link implements Environment.Listener {
 
   /** For streaming calls beside the session. The link must be connected. */
   Channel channel() {
-    return exchange().connection.channel();
+    Channel channel = exchange().connection.channel();
+    if (channel instanceof DirectChannel direct && direct.takesNoMoreCalls()) {
+      isUsedUp = true;
+      owner.changed();
+      throw TidemarkException.unavailable("the connection to " + name + " takes no more calls");
+    }
+    return channel;
   }
 
   /** Begins an attempt, which leaves by the next {@link #flush}. */
@@ -297,8 +308,20 @@ final class Link implements Environment.Listener {
           keepConnected();
         }
       }
-      case OPEN -> {}
+      case OPEN -> {
+        // The address may be a balancer's, which now leads to a node that is better off.
+        if (isUsedUp || isAwaitedInVain()) {
+          drop(TidemarkException.unavailable(isUsedUp ? "the connection is closing" : "no leader"));
+          keepConnected();
+        }
+      }
     }
+  }
+
+  private boolean isAwaitedInVain() {
+    return awaited
+        && leaderlessSinceNanos != Alarm.NEVER
+        && alarm.isDue(Math.max(leaderlessSinceNanos, dialAtNanos) + REDIAL_AFTER_NANOS);
   }
 
   /** Notices silence and lateness. Call it at each step while the link {@link #owesAnswer}. */
@@ -323,6 +346,7 @@ final class Link implements Environment.Listener {
   private void dial() {
     boolean given = advertisedUrl == null || (givenUrl != null && failedDials % 2 == 0);
     state = State.CONNECTING;
+    isUsedUp = false;
     quietSinceNanos = alarm.now();
     exchange =
         new Exchange(

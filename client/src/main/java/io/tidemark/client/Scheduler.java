@@ -137,7 +137,8 @@ final class Scheduler implements Link.Owner {
     for (Link link : nodes.links()) {
       connected += link.isConnected() ? 1 : 0;
       boolean lost = isLost(link);
-      if (lost && !link.left) {
+      if (lost && (!link.left || alarm.isDue(link.leaveAgainAtNanos))) {
+        link.leaveAgainAtNanos = Alarm.NEVER;
         leave(link);
       }
       link.left = lost;
@@ -148,7 +149,11 @@ final class Scheduler implements Link.Owner {
   private void awaitLeader() {
     writesWaited = !writes.isEmpty();
     for (Link link : nodes.links()) {
-      link.awaited = writesWaited && !balancer.isInTouch(link);
+      boolean awaited = writesWaited && !balancer.isInTouch(link);
+      if (awaited && !link.awaited) {
+        changed();
+      }
+      link.awaited = awaited;
       if (link.awaited) {
         use(link);
       }
@@ -308,6 +313,10 @@ final class Scheduler implements Link.Owner {
     } else {
       // The node that has it is the best after all.
       holder.endGrace();
+      if (holder.leaveAgainAtNanos == Alarm.NEVER && balancer.isStranded(holder)) {
+        holder.leaveAgainAtNanos = alarm.now() + RETRY_AFTER.toNanos();
+        changed();
+      }
     }
   }
 

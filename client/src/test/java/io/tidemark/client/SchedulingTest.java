@@ -327,6 +327,49 @@ class SchedulingTest {
   }
 
   @Test
+  void aHandleLeavesACutOffNodeThoughTheOnlyOtherWasRefusingAtThatMoment() {
+    client =
+        TidemarkClient.builder()
+            .environment(cluster)
+            .node(far.name, far.url)
+            .node("n3", near.getFirst().url)
+            .build();
+    cluster.run(1000);
+    near.getFirst().stall();
+    var handle = client.submitAsync(put());
+    cluster.run(400);
+    assertThat(handle.resultNow().status()).isEqualTo(TxStatus.PENDING);
+
+    far.refusesQuestions = true;
+    near.getFirst().announce(1, "");
+    for (int i = 0; i < 100; i++) {
+      var _ = client.statusAsync(new TxId(1, 1), false);
+      cluster.run(20);
+    }
+    far.refusesQuestions = false;
+    cluster.run(5000);
+
+    assertThat(handle.resultNow().status()).isEqualTo(TxStatus.COMMITTED);
+  }
+
+  @Test
+  void behindABalancerItDialsAgainWhenItsNodeStaysCutOff() {
+    far.balanced = true;
+    client =
+        TidemarkClient.builder().environment(cluster).node("lb", ModelCluster.BALANCER).build();
+    cluster.run(200);
+    far.announce(1, "");
+    far.balanced = false;
+    leader.balanced = true;
+    cluster.run(200);
+
+    var outcome = client.writeAsync(put());
+    cluster.run(12_000);
+
+    assertThat(succeeded(outcome)).isTrue();
+  }
+
+  @Test
   void withoutALeaderAWriteIsNotSentAndSoEndsAsRefused() {
     warmUp(cluster.client());
     Stream.of(leader, far, home, spare).forEach(node -> node.announce(1, ""));

@@ -24,6 +24,7 @@ import java.util.Base64;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +36,17 @@ final class Dialer implements SocketRegistration.Handler {
   private static final Executor LOOK_UPS =
       Executors.newCachedThreadPool(new DefaultThreadFactory("tidemark-resolver", true));
 
-  private static final int PROXY_MILLIS = 10_000;
+  private static final int DIAL_MILLIS = 10_000;
   private static final int PROXY_ANSWER_BYTES = 16 << 10;
+
+  interface Resolver {
+    InetAddress[] addressesOf(String host) throws IOException;
+  }
 
   private final PooledLoop loop;
   private final Promise<SocketChannel> connected;
   private final Queue<InetSocketAddress> addresses = new ArrayDeque<>();
+  private int addressCount;
   private @Nullable SocketChannel socket;
   private @Nullable SocketRegistration registration;
 
@@ -51,6 +57,10 @@ final class Dialer implements SocketRegistration.Handler {
 
   /** Gives a socket that does not block. Cancelling the result gives up the attempt. */
   static Promise<SocketChannel> dial(URI url, PooledLoop loop) {
+    return dial(url, loop, InetAddress::getAllByName);
+  }
+
+  static Promise<SocketChannel> dial(URI url, PooledLoop loop, Resolver resolver) {
     var dialer = new Dialer(loop);
     dialer.connected.addListener(
         done -> {
@@ -58,7 +68,7 @@ final class Dialer implements SocketRegistration.Handler {
             dialer.closeAttempt();
           }
         });
-    LOOK_UPS.execute(() -> dialer.lookUp(url));
+    LOOK_UPS.execute(() -> dialer.lookUp(url, resolver));
     return dialer.connected;
   }
 
@@ -70,13 +80,14 @@ final class Dialer implements SocketRegistration.Handler {
     }
   }
 
-  private void lookUp(URI url) {
+  private void lookUp(URI url, Resolver resolver) {
     try {
       InetSocketAddress proxy = proxyFor(url);
       String host = proxy == null ? host(url) : proxy.getHostString();
-      for (InetAddress each : InetAddress.getAllByName(host)) {
+      for (InetAddress each : resolver.addressesOf(host)) {
         addresses.add(new InetSocketAddress(each, proxy == null ? url.getPort() : proxy.getPort()));
       }
+      addressCount = addresses.size();
       if (proxy == null) {
         loop.execute(this::tryNext);
       } else {
@@ -104,7 +115,10 @@ final class Dialer implements SocketRegistration.Handler {
   private void tryProxies(URI url) throws IOException {
     SocketChannel tunnel = SocketChannel.open();
     try {
-      tunnel(tunnel.socket(), addresses.remove(), url.getHost() + ":" + url.getPort());
+      int millis = connectMillis();
+      InetSocketAddress proxy = addresses.remove();
+      tunnel.socket().connect(proxy, millis);
+      tunnel(tunnel.socket(), proxy, url.getHost() + ":" + url.getPort());
       if (connected.trySuccess(prepared(tunnel))) {
         return;
       }
@@ -121,8 +135,7 @@ final class Dialer implements SocketRegistration.Handler {
 
   private static void tunnel(Socket socket, InetSocketAddress proxy, String node)
       throws IOException {
-    socket.connect(proxy, PROXY_MILLIS);
-    socket.setSoTimeout(PROXY_MILLIS);
+    socket.setSoTimeout(DIAL_MILLIS);
     String request =
         "CONNECT %s HTTP/1.1\r\nHost: %s\r\n%s\r\n".formatted(node, node, login(proxy));
     socket.getOutputStream().write(request.getBytes(UTF_8));
@@ -173,8 +186,23 @@ final class Dialer implements SocketRegistration.Handler {
       socket.connect(addresses.element());
       registration.want(SelectionKey.OP_CONNECT);
       ready(SelectionKey.OP_CONNECT);
+      SocketChannel attempt = socket;
+      if (addresses.size() > 1) {
+        var unused = loop.schedule(() -> giveUp(attempt), connectMillis(), TimeUnit.MILLISECONDS);
+      }
     } catch (IOException | RuntimeException e) {
       failed(e);
+    }
+  }
+
+  /** A link gives its dial 10 s, and a silent address must leave the others a part of them. */
+  private int connectMillis() {
+    return addresses.size() > 1 ? DIAL_MILLIS / (addressCount + 1) : DIAL_MILLIS;
+  }
+
+  private void giveUp(SocketChannel attempt) {
+    if (!connected.isDone() && attempt.equals(socket)) {
+      failed(new ConnectException(addresses.element() + " does not answer"));
     }
   }
 

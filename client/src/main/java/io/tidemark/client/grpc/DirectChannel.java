@@ -74,6 +74,11 @@ public final class DirectChannel extends io.grpc.Channel {
     return url.getHost() + ":" + url.getPort();
   }
 
+  /** Whether the other side has said that it will close. Only the loop's answer is current. */
+  public boolean takesNoMoreCalls() {
+    return streams != null && streams.isUsedUp();
+  }
+
   /** Ends the connection. It does so in a task of its own, so a call's listener may ask for it. */
   public void close() {
     later(() -> fail(Status.UNAVAILABLE.withDescription("the client closed the connection")));

@@ -89,9 +89,13 @@ final class Http2Streams implements Http2Frames.Listener {
     socket.send(out.putInt(WINDOW_BYTES - DEFAULT_WINDOW_SIZE));
   }
 
+  boolean isUsedUp() {
+    return goingAway || nextStream < 0;
+  }
+
   /** Opens a stream for the call and returns its number, or ends the call and returns zero. */
   int open(DirectCall<?, ?> call, Http2Headers request) {
-    if (goingAway || streams.size() >= mostStreams || nextStream < 0) {
+    if (isUsedUp() || streams.size() >= mostStreams) {
       call.end(GOING_AWAY);
       return 0;
     }

@@ -258,6 +258,7 @@ class DirectChannelTest extends TidemarkGrpc.TidemarkImplBase {
             })
         .hasMessageStartingWith("UNAVAILABLE");
     assertThat(echo(session, "after")).isEqualTo("after");
+    assertThat(channel.takesNoMoreCalls()).isTrue();
   }
 
   @Test
