@@ -13,18 +13,26 @@ import io.tidemark.cli.user.FolderOption;
 import io.tidemark.log.Membership;
 import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.server.placement.AddressBook;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.RecoverRequest;
+import io.tidemark.wire.v1.Replica;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Recovers a cluster whose majority is lost, with empty machines under lost voters' names. They
- * keep those voters' generations, as no change of members can be committed without them.
+ * Recovers a cluster whose majority is lost, with empty machines under lost voters' names. They get
+ * the generations that the best surviving log has for those voters, as no change of members can be
+ * committed without them.
  */
 record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
   /** Nodes that have just started refuse a recovery until they have heard from each other. */
@@ -73,15 +81,21 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
   private Set<String> prepareFolder(List<Member> members) throws IOException {
     Inventory cluster = folder.cluster();
     ClusterFolder files = ClusterFolder.open(folder.path());
-    List<Member> moving =
-        members.stream()
-            .filter(each -> !cluster.node(each.name()).url().equals(each.url()))
-            .toList();
+    var configs = new MemberFiles(cluster, folder.path());
+    List<Member> moving = new ArrayList<>();
     Set<String> running = new TreeSet<>();
     try (var nodes = admin.connect(cluster)) {
       // A command's first handshakes can outlast a question's deadline, so it asks twice.
-      running.addAll(nodes.statuses(cluster.names()).keySet());
-      running.addAll(nodes.statuses(cluster.names()).keySet());
+      Map<String, NodeStatus> answers = new TreeMap<>(nodes.statuses(cluster.names()));
+      answers.putAll(nodes.statuses(cluster.names()));
+      running.addAll(answers.keySet());
+      for (Member member : members) {
+        int filed = configs.generationOf(member.name());
+        int logged = generationInBestLog(member.name(), answers.values()).orElse(filed);
+        if (logged != filed || !cluster.node(member.name()).url().equals(member.url())) {
+          moving.add(member.withGeneration(logged));
+        }
+      }
       if (moving.isEmpty()) {
         return running;
       }
@@ -98,15 +112,13 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
           present < Membership.majorityOf(voters.size()),
           "the stand-ins and the running nodes must make a majority of " + voters);
     }
-    var configs = new MemberFiles(cluster, folder.path());
     for (Member member : moving) {
-      configs.place(member.withGeneration(configs.generationOf(member.name())));
+      configs.place(member);
     }
     for (Member member : moving) {
       String name = member.name();
       new Register(cluster, files).note(files.tls(name).cert(), State.REPLACED);
-      files.certify(
-          member.withGeneration(configs.generationOf(name)).machine(), member.url().getHost());
+      files.certify(member.machine(), member.url().getHost());
     }
     configs.write();
     System.out.println(
@@ -121,6 +133,18 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
                 "  copy %s/ to %s, and run 'tidemark start node.toml' there%n",
                 folder.path().resolve(member.name()), member.url().getHost()));
     return running;
+  }
+
+  /** That log may have missed a {@code replace}, which the folder knows of. */
+  private static Optional<Integer> generationInBestLog(String name, Collection<NodeStatus> nodes) {
+    return nodes.stream()
+        .filter(node -> node.getDurable().getSeqno() > 0)
+        .max(Comparator.comparing(node -> Wire.txId(node.getDurable())))
+        .stream()
+        .flatMap(best -> best.getReplicasList().stream())
+        .filter(replica -> replica.getName().equals(name) && !replica.getNonVoter())
+        .map(Replica::getGeneration)
+        .findAny();
   }
 
   private static boolean allKnow(Nodes nodes, Set<String> names, List<Member> members) {

@@ -232,6 +232,7 @@ public final class Roll {
    * those that are left out are silent. With no names, none may be.
    */
   public void requireRecoverable(Set<String> named) {
+    requireNoLaterMachine(named);
     var silent = new TreeSet<>(named);
     answers.keySet().forEach(node -> silent.remove(node.name()));
     absent().stream()
@@ -259,6 +260,23 @@ public final class Roll {
     String obstacle = obstacle(true);
     if (obstacle != null) {
       throw new IllegalArgumentException(own.from().member() + " would still wait for " + obstacle);
+    }
+  }
+
+  /** A machine that has replaced a member after the best log's end answers, but cannot count. */
+  private void requireNoLaterMachine(Set<String> named) {
+    for (NodeId listed : absent()) {
+      boolean isReplaced =
+          answers.keySet().stream()
+              .anyMatch(
+                  node ->
+                      node.name().equals(listed.name()) && node.generation() > listed.generation());
+      if (isReplaced && (named.isEmpty() || named.contains(listed.name()))) {
+        throw new IllegalArgumentException(
+            ("the best log, that of %s, ends before %s was replaced. Name only the other nodes, and"
+                    + " afterwards run 'tidemark replace' for it again")
+                .formatted(best.from().member(), listed.name()));
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.consensus.rejoin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.DiskState;
@@ -8,7 +9,9 @@ import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Proofs;
 import io.tidemark.log.Membership;
+import io.tidemark.log.NodeId;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Roll calls in a cluster that began on release 0.1.0, whose logs named no members. */
@@ -39,9 +42,22 @@ class RollTest {
     assertThat(new Roll(waiting, List.of(upgraded, stale)).obstacle(false)).isNull();
   }
 
+  @Test
+  void aRecoveryFromALogThatMissedAReplaceGoesOnWithoutTheNewMachine() {
+    Report later = report(new Origin(new NodeId("c", 1), 1, null), 0, DiskState.LOST, false);
+    var roll = new Roll(emptied, List.of(upgraded, later));
+
+    assertThatThrownBy(() -> roll.requireRecoverable(Set.of("a", "b", "c")))
+        .hasMessageContaining("ends before c was replaced");
+    roll.requireRecoverable(Set.of("a", "b"));
+  }
+
   private static Report report(String name, long seqno, DiskState disk, boolean founded) {
+    return report(new Origin(name, 1), seqno, disk, founded);
+  }
+
+  private static Report report(Origin from, long seqno, DiskState disk, boolean founded) {
     TxId last = seqno == 0 ? TxId.ZERO : new TxId(1, seqno);
-    var from = new Origin(name, 1);
     return new Report(
         from,
         1,

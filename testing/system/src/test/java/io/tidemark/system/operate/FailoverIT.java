@@ -26,7 +26,7 @@ class FailoverIT {
   @BeforeEach
   void startWithAStandby() throws IOException {
     shell = new Shell(folder);
-    port = Ports.find(9);
+    port = Ports.find(18);
     shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
     start("a-1");
     shell.eventually("tidemark put --dir c notes k first", "Committed");
@@ -68,11 +68,7 @@ class FailoverIT {
     String failover = "tidemark failover --dir c b a-1=127.0.0.1:" + (port + 6);
     assertRefused(failover, "--accept-risk");
     assertRefused(failover + " --accept-risk", "has a majority");
-    nodes.get("a-1").close();
-    var lost = ConfigFile.read(fileOf("a-1"));
-    LocalCluster.delete(lost.data());
-    LocalCluster.delete(lost.witness());
-    LocalCluster.delete(shell.logbooks().fileOf(lost));
+    lose("a-1");
 
     try (Shell.Job command = shell.start(failover + " --accept-risk")) {
       command.awaitOutput("tidemark start");
@@ -84,6 +80,43 @@ class FailoverIT {
     assertThat(shell.ok("tidemark get --dir c notes k --view linearizable")).contains("first");
     assertThat(shell.ok("tidemark cert list --dir c")).containsPattern("a-1 .*revoked");
     shell.eventually("tidemark compare --dir c", "2 of 2");
+  }
+
+  @Test
+  void aStandbyThatMissedAReplaceGoesOnAllTheSame() throws Exception {
+    shell.ok("tidemark member add --dir c a-2 a=127.0.0.1:" + (port + 6));
+    start("a-2");
+    shell.eventually("tidemark member promote --dir c a-2", "a-2 votes");
+    shell.ok("tidemark put --dir c notes k second");
+    shell.eventually("tidemark get --dir c --node b-1 notes k --view linearizable", "second");
+    nodes.get("b-1").close();
+    shell.ok("tidemark replace --dir c --force a-2 127.0.0.1:" + (port + 9));
+    lose("a-2");
+    lose("a-1");
+    start("b-1");
+    shell.eventually("tidemark status --dir c --node b-1 --json", "\"node\":\"b-1\"");
+
+    try (Shell.Job command =
+        shell.start(
+            "tidemark failover --dir c b a-1=127.0.0.1:%d a-2=127.0.0.1:%d --accept-risk"
+                .formatted(port + 12, port + 15))) {
+      command.awaitOutput("tidemark start");
+      start("a-1");
+      start("a-2");
+      command.awaitOutput("The voters are");
+    }
+
+    shell.ok("tidemark cert confirm-revocations --dir c");
+    assertThat(shell.ok("tidemark get --dir c notes k --view linearizable")).contains("second");
+    shell.eventually("tidemark compare --dir c", "3 of 3");
+  }
+
+  private void lose(String node) throws IOException {
+    nodes.get(node).close();
+    var lost = ConfigFile.read(fileOf(node));
+    LocalCluster.delete(lost.data());
+    LocalCluster.delete(lost.witness());
+    LocalCluster.delete(shell.logbooks().fileOf(lost));
   }
 
   private void assertRefused(String command, String why) throws IOException {
