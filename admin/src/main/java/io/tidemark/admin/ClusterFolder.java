@@ -440,7 +440,7 @@ public final class ClusterFolder {
     if (config.archive() != null && !Files.exists(archiveKey(config.name()))) {
       Path key = root.resolve(CERTS).resolve(ArchiveKey.FILE_NAME);
       if (Files.notExists(key)) {
-        ArchiveKey.generate().write(key);
+        new FolderKeyrings(this).beginArchive();
       }
       ArchiveKey.read(key).write(archiveKey(config.name()));
     }

@@ -1,8 +1,8 @@
 package io.tidemark.admin;
 
 import com.google.common.collect.Sets;
+import com.google.common.io.MoreFiles;
 import io.tidemark.server.archive.ArchiveKey;
-import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.keys.EncryptedBackup;
 import io.tidemark.server.keys.Keyring;
 import io.tidemark.server.provenance.Signers;
@@ -56,7 +56,6 @@ public record FolderKeyrings(ClusterFolder folder) {
       throw new IllegalStateException(
           "release 0.2.0 reads neither such keys nor what they encrypt. Upgrade every node, and run 'tidemark status' from this folder first");
     }
-    List<NodeConfig> nodes = folder.configs();
     try (var lock =
             FileChannel.open(
                 file("keys.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -73,29 +72,48 @@ public record FolderKeyrings(ClusterFolder folder) {
         throw new IllegalStateException("this folder has no keys; 'tidemark key rotate' makes one");
       }
       for (var ring : after.entrySet()) {
-        save(ring.getKey(), ring.getValue(), nodes);
+        save(ring.getKey(), ring.getValue());
       }
       return after;
     }
   }
 
   /** The folder's own file comes first, so that no node ever has a key that it lacks. */
-  private void save(String name, Keyring ring, List<NodeConfig> nodes) throws IOException {
+  private void save(String name, Keyring ring) throws IOException {
     if (Files.exists(file(name))) {
       ring.replace(file(name));
     } else {
       ring.write(file(name));
     }
-    for (NodeConfig node : nodes) {
-      Path copy = folder.configFile(node.name()).resolveSibling(name);
-      if (!Files.notExists(copy)) {
-        if (!ring.continues(Keyring.read(copy))) {
-          throw new IOException(
-              "%s has a key that %s lacks, and so was left alone".formatted(copy, file(name)));
-        }
-        ring.replace(copy);
+    // A member that was removed still has its folder.
+    for (Path each : MoreFiles.listFiles(folder.root())) {
+      Path copy = each.resolve(name);
+      if (Files.exists(folder.configFile(each.getFileName().toString()))
+          && !Files.notExists(copy)) {
+        renew(copy, file(name));
       }
     }
+  }
+
+  /** Makes or replaces a copy of a keyring, unless that would lose a key. */
+  public static void renew(Path copy, Path original) throws IOException {
+    Keyring ring = Keyring.read(original);
+    if (Files.notExists(copy)) {
+      ring.write(copy);
+    } else if (ring.continues(Keyring.read(copy))) {
+      ring.replace(copy);
+    } else {
+      throw new IOException(
+          "%s has a key that %s lacks, and so was left alone".formatted(copy, original));
+    }
+  }
+
+  /** Makes the first key of an archive, which is wrapped if the backups' keys are. */
+  public void beginArchive() throws IOException {
+    Keyring backups = read().get(EncryptedBackup.KEYRING_NAME);
+    Keyring.generate()
+        .wrappedBy(backups == null ? null : backups.service())
+        .write(file(ArchiveKey.FILE_NAME));
   }
 
   private Path file(String name) {

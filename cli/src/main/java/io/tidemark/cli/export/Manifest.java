@@ -115,7 +115,7 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
   /** Who signed the export, or null if it is from before signatures. Throws if it was changed. */
   @Nullable Provenance provenanceIn(Path folder, Signers signers) throws IOException {
     if (Files.notExists(folder.resolve(SIGNATURE))) {
-      signers.judgeUnsigned(scope.cluster, scope.at);
+      signers.judgeUnsigned(scope.cluster);
       return null;
     }
     try (InputStream in = Files.newInputStream(folder.resolve(SIGNATURE))) {

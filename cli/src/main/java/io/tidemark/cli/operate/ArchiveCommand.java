@@ -6,6 +6,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
 import io.tidemark.client.View;
+import io.tidemark.server.archive.OwnDisk;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -88,6 +89,9 @@ public final class ArchiveCommand {
       TxId through = sync(committed);
       requireFoldersArchiveKey();
       noteArchivesReach(nodeStatuses());
+      if (nodeStatuses().stream().anyMatch(node -> node.getArchive().getOnOwnDisk())) {
+        remark("tidemark: warning: " + OwnDisk.FINDING + ".");
+      }
       print(new Synced(through), () -> "The archive holds everything through " + through + ".");
       return Exit.OK;
     }

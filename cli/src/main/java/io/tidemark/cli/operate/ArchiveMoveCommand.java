@@ -3,6 +3,7 @@ package io.tidemark.cli.operate;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.FolderKeyrings;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.cli.user.ClientCommand;
@@ -72,7 +73,7 @@ final class ArchiveMoveCommand extends ClientCommand {
     Collection<NodeStatus> nodes = nodeStatuses();
     requireKnownUrls(nodes, source);
     if (Files.notExists(key) && nodes.stream().noneMatch(NodeStatus::hasArchive)) {
-      ArchiveKey.generate().write(key);
+      new FolderKeyrings(folder).beginArchive();
     }
     requireFoldersArchiveKey(nodes);
 

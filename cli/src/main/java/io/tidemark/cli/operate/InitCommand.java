@@ -272,10 +272,10 @@ public final class InitCommand implements Callable<Integer> {
       }
       configs.add(config);
     }
-    cluster.writeAll(
-        configs, roundTrips.isEmpty() ? RoundTrips.REFERENCE : new RoundTrips(roundTrips));
     var keyrings = new FolderKeyrings(cluster);
     keyrings.begin(from == null ? null : ClusterFolder.open(from));
+    cluster.writeAll(
+        configs, roundTrips.isEmpty() ? RoundTrips.REFERENCE : new RoundTrips(roundTrips));
     for (int i = 0; from != null && i < members.size(); i++) {
       String node = members.get(i).name();
       cluster.leaveNotesForRestore(node);

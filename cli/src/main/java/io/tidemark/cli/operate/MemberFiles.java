@@ -2,6 +2,7 @@ package io.tidemark.cli.operate;
 
 import com.google.common.collect.Iterables;
 import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.FolderKeyrings;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.admin.NotArchivedException;
@@ -22,7 +23,6 @@ import io.tidemark.wire.v1.RevokeRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -195,8 +195,12 @@ final class MemberFiles {
 
       Path own = archiveKey(config);
       Path shared = archiveKey(model);
-      if (own != null && shared != null && own.startsWith(folder.root()) && !Files.exists(own)) {
-        Files.copy(shared, own, StandardCopyOption.COPY_ATTRIBUTES);
+      if (own != null
+          && shared != null
+          && own.startsWith(folder.root())
+          && (Files.notExists(own) || !inventory.names().contains(config.name()))) {
+        // A node that returns finds its old folder, from before any rotation since.
+        FolderKeyrings.renew(own, shared);
       }
     }
     folder.writeAll(List.copyOf(configs.values()), inventory.roundTripsMs());

@@ -149,6 +149,7 @@ public abstract class ClientCommand implements Callable<Integer> {
   protected final void requireFoldersArchiveKey() throws IOException {
     requireFoldersArchiveKey(
         nodeStatuses().stream().filter(node -> node.getArchive().getRestorable()).toList());
+    FolderKey.of(connection).requireUsable();
   }
 
   /** Throws if one of these nodes has another archive's key than the folder. */

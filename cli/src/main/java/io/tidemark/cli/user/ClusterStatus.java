@@ -4,6 +4,7 @@ import static java.util.function.Predicate.not;
 
 import com.google.common.collect.Maps;
 import io.tidemark.api.TxId;
+import io.tidemark.server.archive.OwnDisk;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,8 +185,7 @@ record ClusterStatus(
         DiskStatus.of(answers.values()),
         new TreeMap<>(Maps.transformValues(answers, NodeStatus::getVolumeEncrypted)),
         answers.values().stream()
-            .flatMap(
-                node -> node.getWarningsList().stream().map(text -> node.getNode() + ": " + text))
+            .flatMap(node -> warningsOf(node).map(text -> node.getNode() + ": " + text))
             .sorted()
             .toList(),
         TimeStatus.of(best, answers.values()),
@@ -192,6 +193,12 @@ record ClusterStatus(
             .map(replica -> node(replica, answers.get(replica.getName()), best))
             .toList(),
         VersionStatus.all(answers).stream().filter(VersionStatus::isCurrent).toList());
+  }
+
+  private static Stream<String> warningsOf(NodeStatus node) {
+    return Stream.concat(
+        node.getWarningsList().stream(),
+        Stream.of(OwnDisk.FINDING).filter(_ -> node.getArchive().getOnOwnDisk()));
   }
 
   String text() {

@@ -2,6 +2,7 @@ package io.tidemark.cli.user;
 
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.keys.Keyring;
+import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,17 +10,16 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The archive's newest key in the cluster's folder, which is the one that a restore will use.
+ * The archive's keys in the cluster's folder, which are the ones that a restore will use.
  *
- * @param fingerprint empty if the command has no such key
+ * @param ring null if the command has none
+ * @param isMissing whether it should have them, and has none
  */
-record FolderKey(String fingerprint) {
-  static final FolderKey UNKNOWN = new FolderKey("");
-
-  /** No node's key is this one. */
-  private static final FolderKey MISSING = new FolderKey("missing");
+record FolderKey(@Nullable Keyring ring, boolean isMissing) {
+  static final FolderKey UNKNOWN = new FolderKey(null, false);
 
   static FolderKey of(Connection connection) throws IOException {
     if (connection.direct != null) {
@@ -27,19 +27,30 @@ record FolderKey(String fingerprint) {
     }
     Path file = Path.of(connection.folder.cluster().ca()).resolveSibling(ArchiveKey.FILE_NAME);
     if (Files.notExists(file) || ArchiveKey.isAClients(file)) {
-      // A client's copy of the folder has neither key.
-      return Files.exists(file.resolveSibling("ca.key")) ? MISSING : UNKNOWN;
+      return without(file);
     }
-    return Files.isReadable(file)
-        ? new FolderKey(Keyring.read(file).newest().fingerprint())
-        : UNKNOWN;
+    return Files.isReadable(file) ? new FolderKey(Keyring.read(file), false) : without(file);
+  }
+
+  /** Whoever can read the authority's key is an administrator, and must have this one too. */
+  private static FolderKey without(Path file) {
+    return new FolderKey(null, Files.isReadable(file.resolveSibling("ca.key")));
+  }
+
+  /**
+   * A wrapped key is compared by the name beside it, so only its service can show it to be whole.
+   */
+  void requireUsable() throws IOException {
+    if (ring != null) {
+      ring.requireUsable();
+    }
   }
 
   /** Names the nodes that have another key, if there are any. */
   Optional<String> mismatch(Collection<NodeStatus> nodes) {
     List<String> others =
         nodes.stream()
-            .filter(node -> differs(node.getArchive().getKeyFingerprint()))
+            .filter(node -> differs(node.getArchive()))
             .map(NodeStatus::getNode)
             .sorted()
             .toList();
@@ -50,7 +61,14 @@ record FolderKey(String fingerprint) {
                 .formatted(String.join(", ", others)));
   }
 
-  private boolean differs(String other) {
-    return !fingerprint.isEmpty() && !other.isEmpty() && !other.equals(fingerprint);
+  /** A node of an earlier release names only its newest key. */
+  private boolean differs(ArchiveStatus node) {
+    if (node.getKeyFingerprint().isEmpty()) {
+      return false;
+    }
+    return ring == null
+        ? isMissing
+        : !ring.newest().fingerprint().equals(node.getKeyFingerprint())
+            || (node.getKeyIdsCount() > 0 && !ring.ids().equals(node.getKeyIdsList()));
   }
 }

@@ -3,6 +3,7 @@ package io.tidemark.cli.user;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
+import io.tidemark.server.keys.Keyring;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
@@ -10,25 +11,27 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ClusterStatusTest {
-  private static final FolderKey KEY = new FolderKey("right");
+  private static final Keyring RING = Keyring.generate();
+  private static final String RIGHT = RING.newest().fingerprint();
+  private static final FolderKey KEY = new FolderKey(RING, false);
   private static final TxId OLD = new TxId(2, 5);
   private static final TxId NEW = new TxId(2, 35);
 
   @Test
   void beforeARecoveryItSaysThatTheArchiveHasMoreThanTheDisks() {
-    NodeStatus empty = node("b", TxId.ZERO, NEW, "right");
+    NodeStatus empty = node("b", TxId.ZERO, NEW, RIGHT);
 
-    assertThat(text(node("a", OLD, OLD, "right"), empty))
+    assertThat(text(node("a", OLD, OLD, RIGHT), empty))
         .contains("it holds 2.35", "restore from the archive");
-    assertThat(text(node("a", NEW, OLD, "right"), empty)).doesNotContain("FAILING");
+    assertThat(text(node("a", NEW, OLD, RIGHT), empty)).doesNotContain("FAILING");
   }
 
   @Test
   void anyNodeThatFindsTheArchiveAheadMakesWritesImpossible() {
-    NodeStatus.Builder leader = node("a", NEW, TxId.ZERO, "right").toBuilder();
+    NodeStatus.Builder leader = node("a", NEW, TxId.ZERO, RIGHT).toBuilder();
     leader.setRole("leader").setWritable(true).setCommitted(Wire.version(NEW));
     leader.addReplicasBuilder().setName("b").setReachable(true);
-    NodeStatus.Builder aware = node("b", NEW, OLD, "right").toBuilder();
+    NodeStatus.Builder aware = node("b", NEW, OLD, RIGHT).toBuilder();
     aware.setCommitted(Wire.version(NEW)).getArchiveBuilder().setAhead(true);
 
     assertThat(text(leader.build(), aware.build()))
@@ -52,7 +55,7 @@ class ClusterStatusTest {
   @Test
   void besideALeaderThatCommitsAForkStopsWritesAndANodeThatIsBehindOrGivenUpDoesNot() {
     NodeStatus leader =
-        node("a", NEW, OLD, "right").toBuilder().setRole("leader").setWritable(true).build();
+        node("a", NEW, OLD, RIGHT).toBuilder().setRole("leader").setWritable(true).build();
 
     assertThat(text(leader, stopped("b", "FORKED", "b"))).contains("NOT POSSIBLE", "held by b");
     assertThat(text(leader, stopped("b", "MISSING", "a"))).doesNotContain("NOT POSSIBLE");
@@ -61,9 +64,9 @@ class ClusterStatusTest {
 
   @Test
   void statusListsEachCheckThatKeepsANodeFromVotingOrReading() {
-    NodeStatus.Builder leader = node("a", NEW, OLD, "right").toBuilder().setRole("leader");
+    NodeStatus.Builder leader = node("a", NEW, OLD, RIGHT).toBuilder().setRole("leader");
     leader.addReplicasBuilder().setName("b");
-    NodeStatus.Builder other = node("b", NEW, OLD, "right").toBuilder();
+    NodeStatus.Builder other = node("b", NEW, OLD, RIGHT).toBuilder();
     other.addUnmetBuilder().setCheck("lease").setBlocks("writes").setReason("cut off");
     assertThat(text(leader.build(), other.build())).doesNotContain("FAILS");
 
@@ -76,12 +79,12 @@ class ClusterStatusTest {
 
   @Test
   void itNamesTheNodeWhoseKeyIsNotTheFolders() {
-    assertThat(text(node("a", NEW, OLD, "right"), node("b", NEW, OLD, "wrong")))
+    assertThat(text(node("a", NEW, OLD, RIGHT), node("b", NEW, OLD, "wrong")))
         .contains("the key of b is not certs/archive.key");
   }
 
   private static NodeStatus stopped(String name, String kind, String holder) {
-    NodeStatus.Builder node = node(name, OLD, OLD, "right").toBuilder();
+    NodeStatus.Builder node = node(name, OLD, OLD, RIGHT).toBuilder();
     node.addReplicasBuilder().setName("c");
     node.getStopBuilder()
         .setKind(kind)
@@ -89,6 +92,16 @@ class ClusterStatusTest {
         .setTxid(Wire.version(NEW))
         .addHolders(holder);
     return node.build();
+  }
+
+  @Test
+  void aRingWhoseEarlierKeysAreNotTheNodesIsNamed() {
+    NodeStatus.Builder a = node("a", NEW, NEW, RIGHT).toBuilder();
+    a.getArchiveBuilder().addAllKeyIds(RING.ids());
+    NodeStatus.Builder b = node("b", NEW, NEW, RIGHT).toBuilder();
+    b.getArchiveBuilder().addKeyIds("0123456789abcdef").addAllKeyIds(RING.ids());
+
+    assertThat(text(a.build(), b.build())).contains("the key of b is not certs/archive.key");
   }
 
   private static String text(NodeStatus a, NodeStatus b) {

@@ -1,15 +1,16 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
-import io.tidemark.log.disk.UnreadableException;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.provenance.Signers;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.FormatException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
@@ -20,10 +21,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,13 +50,13 @@ import java.util.stream.Stream;
  * </pre>
  *
  * Chunks sort by their last sequence number, so one listing finds the chunk that holds any other.
+ * The {@link TwinStore} keeps a second copy of each object that a restore needs.
  *
  * @param chunks the folder that the methods for chunks mean
  */
 public record Archive(
     ObjectStore store, ArchiveKey key, String cluster, long incarnation, String chunks) {
   static final int PAGE = 1000;
-  private static final int READ_TRIES = 3;
   private static final int FEW = 16;
   static final long LAST_SEQNO = 999_999_999_999_999_999L;
   private static final Pattern CHUNK = Pattern.compile(".*/([0-9]{18})-([0-9]{18})");
@@ -68,7 +71,7 @@ public record Archive(
 
   /** Contacts nothing yet. Close its {@link #store} afterwards. */
   public static Archive open(URI url, Path keyFile, NodeConfig node) throws IOException {
-    ObjectStore store = ObjectStore.open(url, node.cluster());
+    var store = new TwinStore(ObjectStore.open(url, node.cluster()));
     return new Archive(store, ArchiveKey.read(keyFile), node.cluster(), node.incarnation());
   }
 
@@ -79,6 +82,17 @@ public record Archive(
 
   Archive with(ObjectSignatures signatures) {
     return new Archive(store, key.with(signatures), cluster, incarnation, chunks);
+  }
+
+  /** The same archive for reading, where a request that hangs fails. */
+  public Archive impatient() {
+    return new Archive(
+        new ImpatientStore(store, ImpatientStore.PATIENCE), key, cluster, incarnation, chunks);
+  }
+
+  /** The same archive, where reading an object also replaces a bad copy of it. */
+  Archive mending(BooleanSupplier mayWrite, Consumer<IOException> onDamage) {
+    return new Archive(store.mending(mayWrite, onDamage), key, cluster, incarnation, chunks);
   }
 
   /** The same archive, at the objects of another incarnation. */
@@ -186,13 +200,8 @@ public record Archive(
     }
   }
 
-  boolean lists(String name) throws IOException {
-    String folder = name.substring(0, name.lastIndexOf('/') + 1);
-    return store.list(folder, name.replaceFirst(".$", ""), PAGE).contains(name);
-  }
-
-  private String sparesOf(String name) {
-    return spareFolder() + name.substring(cluster.length() + 1) + "/";
+  static String sparesOf(String name) {
+    return name.replaceFirst("/", "/spare/") + "/";
   }
 
   String spareFolder() {
@@ -215,22 +224,30 @@ public record Archive(
   }
 
   private ArchiveKey.Content get(String name, String storedAs) throws IOException {
-    return key.open(name, fetch(name, storedAs));
+    return store.read(storedAs, stored -> open(name, stored));
   }
 
-  private byte[] fetch(String name, String storedAs) throws IOException {
-    for (int tries = 1; ; tries++) {
-      try {
-        return store.get(storedAs);
-      } catch (IOException e) {
-        if (!UnreadableException.isCauseOf(e)) {
-          throw e;
-        }
-        if (tries == READ_TRIES) {
-          throw DamagedObjectException.unreadable(name, e);
-        }
+  /**
+   * A revocation is named after whom it revokes, so even an unsigned one cannot be turned on
+   * another.
+   */
+  private ArchiveKey.Content open(String name, byte[] stored) throws IOException {
+    ArchiveKey.Content content = key.open(name, stored);
+    try {
+      if (name.startsWith(revocationFolder())
+          && !revocationName(rowIn(content).getKey()).equals(name)) {
+        throw DamagedObjectException.forged(name, new IOException("it revokes somebody else"));
       }
+      return content;
+    } catch (FormatException e) {
+      throw new DamagedObjectException(name, e);
     }
+  }
+
+  private static Map.Entry<Bytes, Bytes> rowIn(ArchiveKey.Content revocation) {
+    var in = new ByteReader(revocation.plain().array());
+    return Map.entry(
+        Bytes.wrap(in.getBytes(in.getLength())), Bytes.wrap(in.getBytes(in.remaining())));
   }
 
   /** Takes some names. */
@@ -264,7 +281,12 @@ public record Archive(
   }
 
   LogChunk get(Span span) throws IOException {
-    return LogChunk.decode(get(nameOf(span)));
+    byte[] plain = get(nameOf(span));
+    try {
+      return LogChunk.decode(plain);
+    } catch (FormatException | NoSuchElementException e) {
+      throw new DamagedObjectException(nameOf(span), e);
+    }
   }
 
   /** The first few chunks that end at or after a sequence number; among them, all that hold it. */
@@ -405,6 +427,23 @@ public record Archive(
     }
   }
 
+  /**
+   * Throws if it has a revocation that is neither among the cluster's own, nor signed by a node.
+   */
+  void requireNoStrangeRevocation(List<Row> own) throws IOException {
+    var names = new TreeSet<>(listAll(revocationFolder()));
+    own.forEach(row -> names.remove(revocationName(row.key())));
+    for (String name : names) {
+      ArchiveKey.Content content = contentOf(name);
+      if (!key.isSigned(name, content)) {
+        throw new IOException(
+            ("%s revokes %s, which this cluster has not done and no node has signed. A restore would"
+                    + " apply it. Make that revocation, or delete the object and its twin")
+                .formatted(name, rowIn(content).getKey()));
+      }
+    }
+  }
+
   String revocationName(Bytes rowKey) {
     return revocationFolder() + key.nameOf(rowKey.array());
   }
@@ -425,13 +464,13 @@ public record Archive(
     Map<Bytes, Bytes> rows = new TreeMap<>();
     for (String name : names) {
       try {
-        var in = new ByteReader(get(name));
-        rows.put(Bytes.wrap(in.getBytes(in.getLength())), Bytes.wrap(in.getBytes(in.remaining())));
+        Map.Entry<Bytes, Bytes> row = rowIn(contentOf(name));
+        rows.put(row.getKey(), row.getValue());
       } catch (DamagedObjectException e) {
         throw new IOException(
             e.getMessage()
                 + (e.isUnreadable() ? ". If that cannot be mended" : ". If the key is right")
-                + ", delete that object, restore, and then repeat the revocations"
+                + ", delete that object and its twin, restore, and then repeat the revocations"
                 + " that were made after the restored point",
             e);
       }

@@ -88,8 +88,12 @@ public final class ArchiveKey {
     return current().writing();
   }
 
-  void use(Keyring ring, DataKey writing) {
-    keys.set(new Keys(ring, writing));
+  void readWith(Keyring ring) {
+    keys.updateAndGet(before -> new Keys(ring, before.writing));
+  }
+
+  void writeWith(DataKey writing) {
+    keys.updateAndGet(before -> new Keys(before.ring, writing));
   }
 
   /** That of the first key, which no rotation changes. */
@@ -109,6 +113,11 @@ public final class ArchiveKey {
   /** The content with this node's signature, if such an object gets one. */
   Content sign(String name, byte[] plain) {
     return new Content(Bytes.wrap(plain), signatures.noteFor(name, plain));
+  }
+
+  /** See {@link ObjectSignatures#vouchesFor}. */
+  boolean isSigned(String name, Content content) {
+    return signatures.vouchesFor(name, content);
   }
 
   byte[] seal(String name, Content content) throws IOException {
@@ -139,17 +148,22 @@ public final class ArchiveKey {
 
   /** The cipher of an object, from as much of its start as holds the label. */
   ObjectCipher cipherOf(String name, byte[] start) throws IOException {
+    DataKey key = keyOf(name, start);
+    return new ObjectCipher(name, Bytes.wrap(start).slice(0, labelBytesIn(start)), key);
+  }
+
+  /** The same for its key. */
+  DataKey keyOf(String name, byte[] start) throws IOException {
     int labelBytes = labelBytesIn(start);
     if (labelBytes == 0) {
-      return new ObjectCipher(name, Bytes.EMPTY, first());
+      return first();
     }
     var fields = ByteBuffer.wrap(start).position(1);
     String id = HexFormat.of().toHexDigits(fields.getLong());
     if (fields.getLong() != checkOf(id) || labelBytes > start.length) {
       throw new DamagedObjectException(name, new IOException("its label is not this archive's"));
     }
-    DataKey key = ring().find(id).orElseThrow(() -> lacking(name, id));
-    return new ObjectCipher(name, Bytes.wrap(start).slice(0, labelBytes), key);
+    return ring().find(id).orElseThrow(() -> lacking(name, id));
   }
 
   private static IOException lacking(String name, String id) {

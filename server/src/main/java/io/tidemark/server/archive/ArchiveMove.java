@@ -241,7 +241,7 @@ public final class ArchiveMove {
         folder,
         names ->
             atOnce.forEach(
-                hasReadTarget ? List.copyOf(lacking(folder, names)) : names,
+                hasReadTarget ? target.store().lacking(folder, names) : names,
                 name -> copy(source, name),
                 this::note));
   }
@@ -257,23 +257,9 @@ public final class ArchiveMove {
     }
   }
 
-  /** Those of these sorted names that the new place does not have. */
-  private Set<String> lacking(String folder, List<String> names) throws IOException {
-    var lacking = new TreeSet<>(names);
-    String after = names.isEmpty() ? "" : names.getFirst().replaceFirst(".$", "");
-    while (!lacking.isEmpty() && after.compareTo(lacking.last()) < 0) {
-      List<String> present = target.store().list(folder, after, Archive.PAGE);
-      if (present.isEmpty()) {
-        break;
-      }
-      present.forEach(lacking::remove);
-      after = present.getLast();
-    }
-    return lacking;
-  }
-
   private Outcome copy(Archive source, String name) throws IOException {
-    if (target.hasWhole(name)) {
+    Archive mended = target.mending(() -> true, _ -> {});
+    if (mended.hasWhole(name)) {
       return Outcome.NOT_NEEDED;
     }
     ArchiveKey.Content content;
@@ -283,12 +269,12 @@ public final class ArchiveMove {
       return Outcome.DAMAGED;
     } catch (NoSuchFileException _) {
       // Unless it is still listed, the retention has deleted it.
-      return source.lists(name) ? Outcome.DAMAGED : Outcome.NOT_NEEDED;
+      return source.store().lists(name) ? Outcome.DAMAGED : Outcome.NOT_NEEDED;
     }
     for (int tries = 1; ; tries++) {
       target.put(name, content);
       try {
-        var _ = target.get(name);
+        var _ = mended.get(name);
         return Outcome.COPIED;
       } catch (DamagedObjectException e) {
         if (tries == 3) {

@@ -8,7 +8,6 @@ import io.tidemark.log.TermHistory;
 import io.tidemark.store.posting.RetiredRuns;
 import io.tidemark.store.posting.RunSource;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,6 +131,10 @@ final class ArchivedIndex {
     if (version.isEmpty()) {
       return;
     }
+    var summed = SummedFile.of(run.path());
+    if (run.verify().isEmpty()) {
+      return;
+    }
     long bytes = Files.size(run.path());
     String stem =
         String.format(
@@ -144,10 +147,8 @@ final class ArchivedIndex {
             version.getAsInt(),
             bytes,
             idOf(run.path()));
-    try (InputStream in = Files.newInputStream(run.path())) {
-      for (long offset = 0; offset < bytes; offset += PIECE_BYTES) {
-        archive.put(pieceAt(archive, stem, offset), in.readNBytes(PIECE_BYTES));
-      }
+    for (int i = 0; i < summed.sums().size(); i++) {
+      archive.put(pieceAt(archive, stem, (long) i * PIECE_BYTES), summed.piece(i));
     }
     archive.put(archive.folder("index") + stem, new byte[0]);
   }

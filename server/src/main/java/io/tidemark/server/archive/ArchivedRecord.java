@@ -7,7 +7,6 @@ import io.tidemark.store.data.FormatException;
 import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.rocks.recordfile.RecordRebuild;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -83,13 +82,15 @@ public final class ArchivedRecord {
     return replay(id, seqno -> log.read(terms, seqno, READ_BYTES), folder);
   }
 
-  /** Stores a file itself, whose checksum the caller has checked, and reads it back. */
+  /** Stores a file itself, if it matches its checksum, and reads it back. */
   void store(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      for (String name : pieceNames(file.getFileName().toString(), Files.size(file))) {
-        archive.put(name, in.readNBytes(StateCopy.PIECE_BYTES));
-        var _ = archive.get(name);
-      }
+    RecordRebuild.requireSound(file); // A bad sector must show as the engine's damage.
+    var summed = SummedFile.of(file);
+    RecordRebuild.requireSound(file);
+    List<String> names = pieceNames(file.getFileName().toString(), Files.size(file));
+    for (int i = 0; i < names.size(); i++) {
+      archive.put(names.get(i), summed.piece(i));
+      var _ = archive.get(names.get(i));
     }
   }
 

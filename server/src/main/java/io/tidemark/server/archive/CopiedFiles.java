@@ -32,9 +32,10 @@ final class CopiedFiles {
     byFile = read(note);
   }
 
+  /** It matches none in a note of 0.3.0, which did not compare its uploads with their checksums. */
   static String identityOf(Path file) throws IOException {
     BasicFileAttributes facts = Files.readAttributes(file, BasicFileAttributes.class);
-    return "%s %s %s %s"
+    return "summed %s %s %s %s"
         .formatted(file.getFileName(), facts.fileKey(), facts.size(), facts.lastModifiedTime());
   }
 

@@ -12,17 +12,25 @@ final class DamagedObjectException extends IOException {
   private final boolean unreadable;
 
   DamagedObjectException(String name, Throwable cause) {
-    super(name + " is damaged, or was written for another place or with another key", cause);
-    unreadable = false;
+    this(name + " is damaged, or was written for another place or with another key", cause, false);
   }
 
-  private DamagedObjectException(IOException failure, String name) {
-    super(name + " cannot be read: " + failure.getMessage(), failure);
-    unreadable = true;
+  private DamagedObjectException(String message, Throwable cause, boolean unreadable) {
+    super(message, cause);
+    this.unreadable = unreadable;
   }
 
   static DamagedObjectException unreadable(String name, IOException failure) {
-    return new DamagedObjectException(failure, name);
+    return new DamagedObjectException(
+        name + " cannot be read: " + failure.getMessage(), failure, true);
+  }
+
+  static DamagedObjectException forged(String name, IOException refusal) {
+    return new DamagedObjectException(
+        name
+            + " was changed by somebody who has the archive's key. Rotate it, and find out who can write there",
+        refusal,
+        false);
   }
 
   /** Whether it lies on a bad sector or in a cold storage class, and so may yet be whole. */

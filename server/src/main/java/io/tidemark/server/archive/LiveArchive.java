@@ -4,6 +4,7 @@ import static io.tidemark.server.archive.ArchiveCycle.BUSY_PAUSE;
 import static io.tidemark.server.archive.ArchiveCycle.IDLE_PAUSE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -85,6 +86,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private static final String SYNC_JOB = "reading what a restore needs";
   private static final String MOVE_JOB = "looking for what a move has left behind";
   private static final Duration MOVE_PAUSE = Duration.ofMinutes(10);
+  private static final String TWINS_JOB = "giving each object a second copy";
+  private static final Duration TWINS_PAUSE = Duration.ofDays(1);
+  private static final int TWINNED_BYTES_PER_SECOND = 16 << 20;
   private static final String KEYS_JOB = "reading its keys";
   private static final String KEY_QUESTION = "key ";
   private static final String PLACE_JOB = "comparing its place with the other nodes'";
@@ -126,7 +130,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final SharedPlace shared;
   private final Calls tokens;
   private final Engine engine;
-  private final ObjectSignatures checking;
+  private final Attestor attestor;
+  private final Signers signers;
+  private final OwnDisk ownDisk;
+  private final long startedNanos;
   private final BlockingQueue<Sync> syncs = new LinkedBlockingQueue<>();
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory());
@@ -134,6 +141,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final Semaphore wakeSyncs = new Semaphore(0);
   private volatile @Nullable ReplicaService replica;
   private volatile PartJobs jobs;
+  private boolean hasResumedKey;
 
   LiveArchive(
       NodeConfig config,
@@ -149,18 +157,22 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     this.log = log;
     this.signer = signer;
     this.clock = clock;
-    var attestor = new Attestor(signer, this::replicaStatus, List::of);
+    attestor = new Attestor(signer, this::replicaStatus, List::of);
+    health = new ArchiveHealth(settings.delay());
+    Archive forReaders = Archive.open(settings.url(), settings.key(), config);
+    signers = Signers.beside(config.tls().ca());
     archive =
-        Archive.open(settings.url(), settings.key(), config)
-            .with(new ObjectSignatures(attestor, null, ""));
-    checking = new ObjectSignatures(attestor, Signers.beside(config.tls().ca()), "");
+        forReaders
+            .with(new ObjectSignatures(attestor, signers, forReaders.root(), true))
+            .mending(this::mayMend, health::damaged);
+    ownDisk = new OwnDisk(settings.url(), config.data(), config.self().isOnLoopback());
+    startedNanos = clock.getAsLong();
     this.engine = engine;
     Path folder = NewArchive.folderOf(config);
-    health = new ArchiveHealth(settings.delay());
     cycle = new ArchiveCycle(archive, settings, new FileDisk(folder), log, this, threads);
     watch = cycle.watch();
 
-    archived = new ArchivedLog(archive, this::damaged);
+    archived = new ArchivedLog(forReaders, this::damaged);
 
     retiredRuns = new RetiredRuns(config.data().resolve(RecordIndexes.FOLDER_NAME));
     InstantSource lasting = () -> lastingTime(engine);
@@ -190,8 +202,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             retention.lasting(),
             AtOnce.withinHeap(threads),
             health::damaged);
-    Archive checked =
-        part.with(new ObjectSignatures(checking.attestor(), checking.signers(), part.root()));
+    Archive checked = part.with(new ObjectSignatures(attestor, signers, part.root()));
     return new PartJobs(
         writer.archiver(),
         new ArchivedIndex(part, archived),
@@ -212,6 +223,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
         () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
     threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
     threads.execute(() -> repeat(MOVE_JOB, this::findLeftBehind, new Semaphore(0)));
+    threads.execute(() -> repeat(TWINS_JOB, this::copyLoneObjects, new Semaphore(0)));
     var rotation = new KeyRotation(settings.key(), archive.key(), this::peersHold);
     threads.execute(() -> repeat(KEYS_JOB, rotation::step, new Semaphore(0)));
     // At a start, the links to the other nodes may still be opening.
@@ -255,6 +267,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private Duration takeLog(Supplier<List<Row>> revocations) throws IOException {
     health.asking(true);
     try {
+      if (!hasResumedKey) {
+        hasResumedKey = KeyRotation.resume(archive);
+      }
       return cycle.step(revocations);
     } finally {
       health.asking(false);
@@ -299,6 +314,19 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     return PLACE_PAUSE;
   }
 
+  private boolean mayMend() {
+    return cycle.mayWrite();
+  }
+
+  private Duration copyLoneObjects() throws IOException {
+    if (!isWriter() || !cycle.mayWrite()) {
+      return IDLE_PAUSE;
+    }
+    RateLimiter pace = RateLimiter.create(TWINNED_BYTES_PER_SECOND);
+    new LoneObjects(archive, bytes -> pace.acquire(1 + bytes), health::damaged).copyAll();
+    return cycle.mayWrite() ? TWINS_PAUSE : IDLE_PAUSE;
+  }
+
   private Duration findLeftBehind() throws IOException {
     if (!cycle.mayWrite()) {
       return BUSY_PAUSE;
@@ -330,6 +358,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       shared.require();
       ArchiveIdentity.read(archive).requireNoneDoubtful(archive);
       var _ = mendRevocations(revocations);
+      archive.requireNoStrangeRevocation(revocations.get());
       TxId through = jobs.restoreCheck.require(id);
       asked.forEach(sync -> sync.answer().complete(through));
     } catch (IOException | RuntimeException e) {
@@ -462,13 +491,11 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   @Override
   public LogReader log(Supplier<TermHistory> terms, Reading reading) {
-    var reader = new ArchiveReader(archived, retention, reading);
+    // A check must not be answered from memory, and mends what it reads.
+    ArchivedLog source = reading.archiveOnly() ? new ArchivedLog(archive, this::damaged) : archived;
+    var reader = new ArchiveReader(source, retention, reading);
     var whole = new WholeLog(log, terms, reader, health::isSilent);
-    if (!reading.archiveOnly()) {
-      return whole;
-    }
-    archived.forgetChunks();
-    return new ArchiveOnlyLog(whole, jobs.archiver);
+    return reading.archiveOnly() ? new ArchiveOnlyLog(whole, jobs.archiver) : whole;
   }
 
   @Override
@@ -534,6 +561,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             .setThrough(Wire.version(progress.through()))
             .setRestorable(progress.restorable())
             .setKeyFingerprint(archive.key().ring().newest().fingerprint())
+            .addAllKeyIds(archive.key().ring().ids())
+            .setOnOwnDisk(ownDisk.holdsTheArchive())
             .setWritingKey(archive.key().writing().id())
             .setWrites(watch.allows(Use.WRITES))
             .setReadOnly(watch.allows(Use.READS))
@@ -613,8 +642,10 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   /**
    * A node that does not answer holds nothing up. It names the key that it lacks once it is back.
+   * Just after a start, though, silence only means that the links are still opening.
    */
   private boolean peersHold(String keyId) {
+    boolean hasLinks = clock.getAsLong() - startedNanos > PLACE_RETRY.toNanos();
     byte[] question = Bytes.utf8(KEY_QUESTION + keyId).array();
     return members().stream()
         .map(Overview.Member::name)
@@ -623,7 +654,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             peer ->
                 tokens
                     .call(peer, question, TOKEN_WAIT)
-                    .handle((reply, thrown) -> thrown != null || reply.length > 0)
+                    .handle((reply, thrown) -> thrown != null ? hasLinks : reply.length > 0)
                     .join());
   }
 
@@ -644,6 +675,11 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     return health.isSilent()
         ? CompletableFuture.completedFuture(new byte[0])
         : CompletableFuture.supplyAsync(() -> shared.finds(token) ? text : new byte[0], threads);
+  }
+
+  @Override
+  public void requireApart(boolean isLone) throws IOException {
+    ownDisk.requireApart(isLone);
   }
 
   @Override

@@ -6,14 +6,8 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.replica.Batches;
 import io.tidemark.store.engine.Engine;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 
 /**
@@ -21,7 +15,6 @@ import java.util.function.Consumer;
  * reads the archive, and gives up on one that hangs, since a peer's copy will do instead.
  */
 public final class MissedLog {
-  private static final Duration PATIENCE = Duration.ofSeconds(20);
   private static final int READ_BYTES = 8 << 20;
 
   private final Archive archive;
@@ -29,14 +22,14 @@ public final class MissedLog {
   private final AtOnce atOnce;
 
   public MissedLog(Archive archive, AtOnce atOnce) {
-    this.archive = archive;
+    this.archive = archive.impatient();
     this.atOnce = atOnce;
-    log = new ArchivedLog(archive, _ -> {});
+    log = new ArchivedLog(this.archive, _ -> {});
   }
 
   /** The end of the archive's log, as its newest head has it. */
-  public Optional<LogPosition> end() throws IOException, InterruptedException {
-    return inTime(() -> ChunkHead.newest(archive, _ -> true).map(ChunkHead::end));
+  public Optional<LogPosition> end() throws IOException {
+    return ChunkHead.newest(archive, _ -> true).map(ChunkHead::end);
   }
 
   /**
@@ -48,7 +41,7 @@ public final class MissedLog {
    */
   public void replay(
       Engine engine, LogPosition from, LogPosition to, long mostBytes, Consumer<String> progress)
-      throws IOException, InterruptedException {
+      throws IOException {
     // A restore's mark can add revocations, and is in no log.
     if (from.seqno() < to.terms().incarnation().seqno()) {
       throw new IOException("the state is from before the restore at " + to.terms().incarnation());
@@ -74,31 +67,15 @@ public final class MissedLog {
     }
   }
 
-  private List<LogEntry> entriesAfter(TxId id, LogPosition to)
-      throws IOException, InterruptedException {
+  private List<LogEntry> entriesAfter(TxId id, LogPosition to) throws IOException {
+    log.prefetch(to.terms(), id.seqno(), atOnce);
     List<LogEntry> entries =
-        inTime(
-            () -> {
-              log.prefetch(to.terms(), id.seqno(), atOnce);
-              return log.read(to.terms(), id.seqno(), READ_BYTES).stream()
-                  .takeWhile(entry -> entry.lastSeqno() <= to.seqno())
-                  .toList();
-            });
+        log.read(to.terms(), id.seqno(), READ_BYTES).stream()
+            .takeWhile(entry -> entry.lastSeqno() <= to.seqno())
+            .toList();
     if (entries.isEmpty() || entries.getFirst().firstSeqno() != id.seqno() + 1) {
       throw new IOException("it lacks the log after " + id);
     }
     return entries;
-  }
-
-  private static <T> T inTime(Callable<T> request) throws IOException, InterruptedException {
-    var task = new FutureTask<>(request);
-    var _ = Thread.ofPlatform().name("archive-catch-up").daemon().start(task);
-    try {
-      return task.get(PATIENCE.toNanos(), TimeUnit.NANOSECONDS);
-    } catch (ExecutionException e) {
-      throw new IOException(String.valueOf(e.getCause()), e);
-    } catch (TimeoutException e) {
-      throw new IOException("it has not answered for " + PATIENCE.toSeconds() + " s", e);
-    }
   }
 }

@@ -1,12 +1,16 @@
 package io.tidemark.server.archive;
 
 import com.google.common.collect.Comparators;
+import io.tidemark.log.disk.UnreadableException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Named byte arrays. Names are ASCII, with slashes between their parts. Thread-safe. */
 public interface ObjectStore extends AutoCloseable {
@@ -37,6 +41,41 @@ public interface ObjectStore extends AutoCloseable {
   /** Throws {@link NoSuchFileException} if there is none. */
   byte[] get(String name) throws IOException;
 
+  /** Checks an object's bytes, and throws {@link DamagedObjectException} if they are not whole. */
+  interface Opener<T> {
+    T open(byte[] stored) throws IOException;
+  }
+
+  /** Opens an object. One that lies on a bad sector counts as damaged. */
+  default <T> T read(String name, Opener<T> opener) throws IOException {
+    return opener.open(getPatiently(name));
+  }
+
+  private byte[] getPatiently(String name) throws IOException {
+    for (int triesLeft = 2; ; triesLeft--) {
+      try {
+        return get(name);
+      } catch (IOException e) {
+        if (!UnreadableException.isCauseOf(e)) {
+          throw e;
+        }
+        if (triesLeft == 0) {
+          throw DamagedObjectException.unreadable(name, e);
+        }
+      }
+    }
+  }
+
+  /** The same store, where {@link #read} also replaces any bad copy of the object. */
+  default ObjectStore mending(BooleanSupplier mayWrite, Consumer<IOException> onDamage) {
+    return this;
+  }
+
+  /** Those of a folder's listed names of which it has fewer copies than it should. */
+  default List<String> lackingACopy(String folder, List<String> page) throws IOException {
+    return List.of();
+  }
+
   /** Some bytes from an offset within the object on. They are fewer only at its end. */
   default byte[] get(String name, int offset, int length) throws IOException {
     byte[] whole = get(name);
@@ -51,6 +90,25 @@ public interface ObjectStore extends AutoCloseable {
    * @param limit at most 1,000
    */
   List<String> list(String folder, String after, int limit) throws IOException;
+
+  /** Those of these sorted names that a folder does not list. */
+  default List<String> lacking(String folder, List<String> names) throws IOException {
+    var lacking = new TreeSet<>(names);
+    String after = names.isEmpty() ? "" : names.getFirst().replaceFirst(".$", "");
+    while (!lacking.isEmpty() && after.compareTo(lacking.last()) < 0) {
+      List<String> present = list(folder, after, Math.min(Archive.PAGE, 16 * names.size()));
+      if (present.isEmpty()) {
+        break;
+      }
+      present.forEach(lacking::remove);
+      after = present.getLast();
+    }
+    return List.copyOf(lacking);
+  }
+
+  default boolean lists(String name) throws IOException {
+    return lacking(name.substring(0, name.lastIndexOf('/') + 1), List.of(name)).isEmpty();
+  }
 
   /** The last parts of the names of the folders that lie directly in one and hold an object. */
   default List<String> folders(String parent) throws IOException {

@@ -1,7 +1,6 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.log.TermHistory;
-import io.tidemark.store.engine.rocks.recordfile.RecordRebuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -32,7 +31,6 @@ record RecordKeeping(
         file -> {
           List<String> objects = holders.get(file);
           if (objects == null || (isDue.test(file.name()) && !areWhole(objects))) {
-            RecordRebuild.requireSound(checkpoint.resolve(file.name()));
             new ArchivedRecord(archive).store(checkpoint.resolve(file.name()));
           }
           return true;

@@ -65,7 +65,7 @@ record RestoreCheck(
       if (page.isEmpty()) {
         break;
       }
-      List<Boolean> areWhole = atOnce.map(page, span -> isWhole(archive.nameOf(span)));
+      List<Boolean> areWhole = atOnce.map(page, span -> isWhole(span, archive::get));
       for (int i = 0; i < page.size(); i++) {
         if (!areWhole.get(i)) {
           damaged.add(page.get(i));
@@ -91,11 +91,15 @@ record RestoreCheck(
     return false;
   }
 
-  /** The first read may be at fault. */
   private boolean isWhole(String name) throws IOException {
+    return isWhole(name, archive::get);
+  }
+
+  /** The first read may be at fault. */
+  private <T> boolean isWhole(T object, AtOnce.Request<T, Object> read) throws IOException {
     for (int tries = 1; ; tries++) {
       try {
-        var _ = archive.get(name);
+        var _ = read.make(object);
         return true;
       } catch (NoSuchFileException _) {
         return false;

@@ -24,6 +24,9 @@ public record SharedPlace(Archive archive, String node, Voters voters) {
 
     /** Has a voter call {@link SharedPlace#finds} on its own archive. It ends within seconds. */
     CompletableFuture<Boolean> ask(String voter, UUID token);
+
+    /** Throws if the node has nobody to ask, and the place is on its {@link OwnDisk}. */
+    default void requireApart(boolean isLone) throws IOException {}
   }
 
   /**
@@ -37,6 +40,7 @@ public record SharedPlace(Archive archive, String node, Voters voters) {
   /** Throws unless a majority of the voters reach this place now. */
   public void require() throws IOException {
     List<String> names = voters.names();
+    voters.requireApart(names.equals(List.of(node)));
     if (!voters.knowTokens() || names.equals(List.of(node))) {
       return;
     }

@@ -1,11 +1,14 @@
 package io.tidemark.server.archive;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.RecordFileId;
+import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -26,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -308,13 +312,24 @@ public final class StateCopier {
       record.sort(Comparator.comparingLong(file -> file.id().after()));
       var copy = new StateCopy(position, node, 0, files, record);
       int turns = turnsFor(copy.bytes());
+      Map<String, StateFile> written =
+          Maps.uniqueIndex(engine.checksumsIn(scratch), StateFile::name);
+      var sum = new CRC32C();
       pace()
           .forEach(
               StateCopy.placesIn(files),
               place -> upload(place, present, turns),
               (place, piece) -> {
-                place.file().pieces().add(piece);
+                place.file().pieces().add(piece.name);
+                sum.update(piece.firstRead.array());
                 if (place.isLast()) {
+                  StateFile file = written.get(place.file().name());
+                  if (file != null
+                      && !piece.firstRead.isEmpty()
+                      && file.crc32c() != (int) sum.getValue()) {
+                    throw new DecayedFileException(file.name());
+                  }
+                  sum.reset();
                   // The checkpoint's link would keep a file that compaction has since replaced.
                   Files.delete(scratch.resolve(place.file().name()));
                 }
@@ -338,11 +353,16 @@ public final class StateCopier {
   }
 
   /**
-   * Returns the piece's name.
+   * A piece's name, and its bytes unless an earlier copy has compared its file with the checksum.
+   */
+  private record Piece(String name, Bytes firstRead) {}
+
+  /**
+   * Sees to it that the archive has a piece.
    *
    * @param turns a piece of a file that was uploaded before is read back by one copy in so many
    */
-  private String upload(StateCopy.Place place, Set<String> present, int turns) throws IOException {
+  private Piece upload(StateCopy.Place place, Set<String> present, int turns) throws IOException {
     List<String> before = uploaded.piecesOf(scratch.resolve(place.file().name()));
     if (before.isEmpty()) {
       return readAndUpload(place, present);
@@ -350,22 +370,22 @@ public final class StateCopier {
     String piece = before.get(place.index());
     String name = StateCopy.pieceFolder(archive, node) + piece;
     if ((present.contains(name) && (!isDueForCheck(piece, turns) || isWhole(name)))
-        || readAndUpload(place, present).equals(piece)) {
-      return piece;
+        || readAndUpload(place, present).name.equals(piece)) {
+      return new Piece(piece, Bytes.EMPTY);
     }
     throw new DecayedFileException(place.file().name());
   }
 
-  /** A file no longer has the content with which it was uploaded. */
+  /** A file no longer has the content with which it was checked. */
   private static final class DecayedFileException extends IOException {
     private static final long serialVersionUID = 1;
 
     DecayedFileException(String file) {
-      super("the state's file " + file + " has changed since its last copy");
+      super("the state's file " + file + " has changed since it was checked, or was read wrongly");
     }
   }
 
-  private String readAndUpload(StateCopy.Place place, Set<String> present) throws IOException {
+  private Piece readAndUpload(StateCopy.Place place, Set<String> present) throws IOException {
     byte[] content = new byte[place.bytes()];
     try (var in = new RandomAccessFile(scratch.resolve(place.file().name()).toFile(), "r")) {
       in.seek(place.offset());
@@ -377,7 +397,7 @@ public final class StateCopier {
       archive.put(name, content);
       var _ = archive.get(name);
     }
-    return piece;
+    return new Piece(piece, Bytes.wrap(content));
   }
 
   /** A cold file's piece serves every copy for years, so later copies check it. */

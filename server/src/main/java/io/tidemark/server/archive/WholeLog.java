@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
@@ -30,10 +31,10 @@ record WholeLog(
   public List<LogEntry> read(long seqno, int maxBytes) {
     try {
       return local.read(seqno, maxBytes);
-    } catch (TrimmedException trimmed) {
+    } catch (TrimmedException | DamagedLogException lacking) {
       List<LogEntry> older = readArchived(seqno, maxBytes);
       if (older.isEmpty()) {
-        throw trimmed;
+        throw lacking;
       }
       return older;
     }

@@ -79,6 +79,17 @@ public record Keyring(List<DataKey> keys, @Nullable KeyService service) {
     return keys.stream().filter(key -> key.id().equals(id)).findAny();
   }
 
+  public List<String> ids() {
+    return keys.stream().map(DataKey::id).toList();
+  }
+
+  /** Has the key service, if there is one, unwrap every key. */
+  public void requireUsable() throws IOException {
+    for (DataKey key : keys) {
+      var _ = key.secret();
+    }
+  }
+
   /** Whether this ring begins with all the keys of another. */
   public boolean continues(Keyring earlier) {
     return keys.stream()

@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import com.google.common.io.MoreFiles;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.server.archive.Archive;
@@ -11,13 +12,16 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.engine.rocks.files.StateFolder;
+import io.tidemark.store.engine.rocks.recordfile.RecordRebuild;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -37,6 +41,7 @@ final class ArchiveRepair {
   /** Replaying this much takes seconds, however small the state is. */
   private static final long ALWAYS_REPLAYED_BYTES = 256 << 20;
 
+  private static final String DOWNLOAD = "copy";
   private static final AtOnce AT_ONCE = AtOnce.withinHeap(Thread::startVirtualThread);
   private static final long REPORT_NANOS = Duration.ofSeconds(10).toNanos();
 
@@ -57,13 +62,14 @@ final class ArchiveRepair {
    *
    * @throws IOException with the reason in an operator's words
    */
-  void run(long lastSeqno, Transfers.Installer installer)
+  void run(long lastSeqno, StateFolder damaged, Transfers.Installer installer)
       throws IOException, ExecutionException, InterruptedException {
     if (!isConfigured()) {
       throw new IOException("this node has none");
     }
     Path state = folder.resolve("state");
     Trees.delete(state);
+    shareOwnRecord(damaged.database());
     long neededBytes = installer.stateBytes() + installer.reserveBytes() - downloadedBytes();
     if (config.data().toFile().getUsableSpace() < neededBytes) {
       throw new IOException("that takes %d free bytes in %s".formatted(neededBytes, config.data()));
@@ -72,7 +78,7 @@ final class ArchiveRepair {
     Archive archive = open();
     try {
       LogPosition position =
-          build(new ArchivedState(archive, log, log.positionAt(lastSeqno)), state);
+          build(new ArchivedState(archive.impatient(), log, log.positionAt(lastSeqno)), state);
       installer.install(new StateFolder(state).database(), position);
     } finally {
       archive.store().close();
@@ -118,6 +124,22 @@ final class ArchiveRepair {
     Trees.delete(state);
   }
 
+  /**
+   * The download keeps each sound file of the record that it finds, and drops those it has no use
+   * for.
+   */
+  private void shareOwnRecord(Path files) throws IOException {
+    Path copy = Files.createDirectories(folder.resolve(DOWNLOAD));
+    for (Path own : Files.isDirectory(files) ? MoreFiles.listFiles(files) : List.<Path>of()) {
+      Path link = copy.resolve(own.getFileName());
+      if (RecordFileId.parse(own.getFileName().toString()).isPresent()
+          && Files.notExists(link)
+          && RecordRebuild.isSound(own)) {
+        Files.createLink(link, own);
+      }
+    }
+  }
+
   private Archive open() throws IOException {
     ArchiveConfig settings = Objects.requireNonNull(config.archive());
     return Archive.open(settings.url(), settings.key(), config);
@@ -139,7 +161,7 @@ final class ArchiveRepair {
 
   private LogPosition build(ArchivedState archived, Path state) throws IOException {
     try (var engine = openEngine(Files.createDirectories(state))) {
-      LogPosition position = archived.into(engine, folder.resolve("copy"), AT_ONCE, this::report);
+      LogPosition position = archived.into(engine, folder.resolve(DOWNLOAD), AT_ONCE, this::report);
       var _ = engine.flush();
       return position;
     }

@@ -99,7 +99,7 @@ final class RecordRepair {
     TermHistory terms = log.positionAt(engine.position().seqno()).terms();
     Archive archive = Archive.open(settings.url(), settings.key(), config);
     try (var _ = archive.store()) {
-      return new ArchivedRecord(archive).fetch(id, terms, scratch);
+      return new ArchivedRecord(archive.impatient()).fetch(id, terms, scratch);
     }
   }
 }

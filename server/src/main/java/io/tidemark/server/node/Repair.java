@@ -196,7 +196,8 @@ final class Repair implements Transfers.Installer {
       throw new IOException("this node's log may lack commits, and must be confirmed first");
     }
     fetchedThrough = storage.log().reader().base().seqno();
-    fromArchive.run(installation.durable().seqno(), this);
+    fromArchive.run(
+        installation.durable().seqno(), new StateFolder(storage.folder().enginePath()), this);
   }
 
   /** The copy that is on its way needs this node's log after this sequence number. */

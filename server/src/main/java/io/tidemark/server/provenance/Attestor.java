@@ -37,6 +37,14 @@ public record Attestor(
     return signs(replicaStatus.get());
   }
 
+  /** Whether every node signed by the time that it had committed this sequence number. */
+  public boolean wasSigningAt(long seqno) {
+    ReplicaStatus now = replicaStatus.get();
+    return seqno > now.committed().seqno()
+        ? signs(now)
+        : now.terms().hashOf(now.terms().termAt(seqno)) != 0;
+  }
+
   /** The node's newest head and the statement, signed. */
   public Bytes sign(String statement) {
     Bytes note = signer.sign(head(), statement).note();

@@ -24,7 +24,7 @@ public final class BackupJudge implements Restore.Judge {
   public void unsigned(Restore backup) throws IOException {
     try {
       noteCluster(backup);
-      signers.judgeUnsigned(cluster, backup.version());
+      signers.judgeUnsigned(cluster);
       // Terms have hashes only once the cluster signs.
       TermHistory terms =
           backup

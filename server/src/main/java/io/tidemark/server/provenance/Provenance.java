@@ -45,6 +45,7 @@ public record Provenance(
                 cluster,
                 found.head,
                 found.reportedBy == null ? "" : ", for " + found.reportedBy)
+        + (found.reportedBy == null ? "" : " It took that caller's word for the content.")
         + (found.unknownAuthority == null
             ? ""
             : " Warning: nothing here shows that its authority, with SHA-256 %s, is that cluster's. Give --authority to check that."

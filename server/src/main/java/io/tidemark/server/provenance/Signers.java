@@ -3,7 +3,6 @@ package io.tidemark.server.provenance;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.TxId;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.SignedHead;
 import io.tidemark.server.heads.HeadVerifier;
@@ -108,14 +107,22 @@ public final class Signers {
     }
   }
 
-  /** Refuses an unsigned file, if its cluster signed at the version that it claims. */
-  public void judgeUnsigned(String claimed, TxId version) throws IOException {
-    refuseUnsignedIf(
-        CertificateAuthority.namesAKey(claimed)
-            || (claimed.equals(cluster) && since != null && version.compareTo(since.id()) >= 0));
+  /**
+   * Refuses an unsigned file, if the cluster that it claims has always signed, or the reader's has
+   * begun to. The version that it claims counts for nothing, since a forger chooses that.
+   */
+  public void judgeUnsigned(String claimed) throws IOException {
+    refuseUnsignedIf(CertificateAuthority.namesAKey(claimed));
+    if (since != null && !hasAlwaysSigned() && !takesUnsigned) {
+      throw new IOException(
+          "it has no signature, so it was made before the upgrade to release 0.3.0 or later, or was changed. If you know that it is that old, give --unsigned");
+    }
   }
 
-  /** The same for an object of the archive, which reaches to a sequence number. */
+  /**
+   * Refuses an unsigned object of the archive, if the cluster signed at the sequence number that it
+   * reaches.
+   */
   public void judgeUnsigned(long incarnation, long seqno) throws IOException {
     refuseUnsignedIf(
         hasAlwaysSigned()
@@ -125,7 +132,8 @@ public final class Signers {
                     : incarnation > since.incarnation())));
   }
 
-  void refuseUnsignedIf(boolean wasSigning) throws IOException {
+  /** Refuses something unsigned on the caller's own evidence. */
+  public void refuseUnsignedIf(boolean wasSigning) throws IOException {
     if (wasSigning && !takesUnsigned) {
       throw new IOException(
           "it has no signature, though its cluster signed everything by then, so it was changed. To vouch for it yourself, give --unsigned");

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
+import io.tidemark.log.LogEntry;
+import io.tidemark.log.LogPosition;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.keys.Keyring;
 import io.tidemark.server.provenance.SignedSince;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rotation of the archive's keys, and its objects' signatures. */
 class ArchiveKeyTest {
@@ -120,6 +124,65 @@ class ArchiveKeyTest {
 
     assertThat(new ObjectRanges(archive).read(chunk, content.length, 60_000, 140_000))
         .isEqualTo(Arrays.copyOfRange(content, 60_000, 200_000));
+  }
+
+  @Test
+  void aNodeThatStartsGoesOnWithTheKeyThatTheClusterUses() throws IOException {
+    Keyring second = first.withNewKey();
+    new ChunkHead(LogPosition.ORIGIN, 0, 0, Bytes.EMPTY).put(under(second), "n2", true);
+    Archive restarted = under(second.withNewKey());
+
+    assertThat(KeyRotation.resume(restarted)).isTrue();
+
+    assertThat(restarted.key().writing().id()).isEqualTo(second.newest().id());
+  }
+
+  @Test
+  void anEmptiedChunkIsRefusedAndWithoutSignaturesIsDamaged() throws IOException {
+    Archive checked = under(first).checkedBy(SigningNode.signersIn(folder, authority));
+    under(first).put(chunk, new byte[0]);
+
+    assertThatThrownBy(() -> checked.get(chunk)).hasMessageContaining("has no signature");
+    assertThatThrownBy(() -> under(first).get(new Archive.Span(1, 9)))
+        .isInstanceOf(DamagedObjectException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeGoesByNoHeadThatANodeHasNotSigned(boolean wasUpgraded) throws IOException {
+    var issuer = wasUpgraded ? CertificateAuthority.create("tm-0123456789ab") : authority;
+    Archive node = asANodeOf(issuer);
+    var beyond = LogPosition.ORIGIN.after(new LogEntry(1, 1, 99, LogEntry.Kind.DATA, PAID));
+    var head = new ChunkHead(beyond, 0, 0, Bytes.EMPTY);
+
+    head.put(node.with(ObjectSignatures.NONE), "n1", true);
+    assertThat(node.end(TxId.ZERO)).isEmpty();
+
+    head.put(node, "n1", true);
+    assertThat(node.end(TxId.ZERO)).contains(beyond);
+  }
+
+  @Test
+  void aRevocationCannotBeTurnedOnAnotherAndOneThatNoNodeMadeFailsASync() throws IOException {
+    Bytes north = Bytes.utf8("north");
+    Bytes south = Bytes.utf8("south");
+    Archive node = asANodeOf(authority);
+    node.putRevocation(north, north);
+    node.requireNoStrangeRevocation(List.of());
+
+    under(first).putRevocation(south, south);
+    assertThatThrownBy(() -> node.requireNoStrangeRevocation(List.of()))
+        .hasMessageContaining("south");
+
+    under(first).put(node.revocationName(north), node.get(node.revocationName(south)));
+    assertThatThrownBy(under(first)::revocations).hasMessageContaining("was changed");
+  }
+
+  private Archive asANodeOf(CertificateAuthority issuer) throws IOException {
+    var signatures =
+        new ObjectSignatures(
+            SigningNode.under(issuer, Role.NODE), SigningNode.signersIn(folder, issuer), "", true);
+    return new Archive(store, new ArchiveKey(first), issuer.cluster(), 0).with(signatures);
   }
 
   private Archive signing(Keyring ring) {

@@ -14,10 +14,12 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -82,7 +84,13 @@ class RottenStateTest {
 
   @Test
   void aRestorePassesOverACopyThatHasIt() throws IOException {
-    copy(Reflection.newProxy(Engine.class, (_, _, to) -> rotten.checkpoint((Path) to[0])));
+    copy(
+        Reflection.newProxy(
+            Engine.class,
+            (_, method, to) ->
+                method.getName().equals("checksumsIn")
+                    ? List.of()
+                    : rotten.checkpoint((Path) to[0])));
     assertThat(StateCopy.list(archive)).hasSize(1);
 
     assertRestores();
@@ -118,6 +126,38 @@ class RottenStateTest {
     assertThat(StateCopy.list(archive)).hasSize(1);
     assertThat(rotten.damage()).isEmpty();
     assertRestores();
+  }
+
+  @Test
+  void bytesThatAreWrongOnlyWhileTheyAreUploadedAreInNoCopy() throws IOException {
+    flipABit();
+    InvocationHandler flipsAfterTheCheck =
+        (_, method, arguments) -> {
+          Object result = method.invoke(rotten, arguments);
+          if (method.getName().equals("verifiedCheckpoint")) {
+            flipABit();
+          }
+          return result;
+        };
+
+    assertThatThrownBy(() -> copy(Reflection.newProxy(Engine.class, flipsAfterTheCheck)))
+        .hasMessageContaining("was read wrongly");
+    assertThat(StateCopy.list(archive)).isEmpty();
+
+    flipABit();
+    copy(rotten);
+    assertThat(StateCopy.list(archive)).hasSize(1);
+  }
+
+  @Test
+  void aPieceOfTheRecordThatChangesAfterItsCheckIsNotHandedOut() throws IOException {
+    Path file = Files.writeString(folder.resolve("record"), "2500");
+    var summed = SummedFile.of(file);
+    assertThat(summed.piece(0)).asString().isEqualTo("2500");
+
+    Files.writeString(file, "7500");
+
+    assertThatThrownBy(() -> summed.piece(0)).hasMessageContaining("different bytes");
   }
 
   private void assertRestores() throws IOException {

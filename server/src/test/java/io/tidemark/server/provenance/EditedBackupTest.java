@@ -80,12 +80,18 @@ class EditedBackupTest {
   }
 
   @Test
-  void anUpgradedClustersUnsignedBackupIsTakenOnlyIfItIsOlderThanTheUpgrade() throws IOException {
+  void anUpgradedClustersUnsignedBackupNeedsTheOperatorsWordWhateverVersionItClaims()
+      throws IOException {
     var old = CertificateAuthority.create("tm-0123456789ab");
 
-    assertThat(judge(unsigned(old.cluster()), upgradedAt(new TxId(1, 2), old))).isNull();
-    assertThatThrownBy(() -> judge(unsigned(old.cluster()), upgradedAt(new TxId(1, 1), old)))
-        .hasMessageContaining("has no signature");
+    for (TxId upgrade : List.of(new TxId(1, 1), new TxId(1, 2))) {
+      Signers signers = upgradedAt(upgrade, old);
+      for (String claimed : List.of(old.cluster(), "tm-ba9876543210")) {
+        assertThatThrownBy(() -> judge(unsigned(claimed), signers))
+            .hasMessageContaining("has no signature");
+        assertThat(judge(unsigned(claimed), signers.takingUnsigned(true))).isNull();
+      }
+    }
   }
 
   @Test

@@ -72,6 +72,11 @@ public interface Engine extends AutoCloseable {
     return checkpoint(folder);
   }
 
+  /** A checkpoint's files with the checksums that they were written with, if it keeps any. */
+  default List<StateFile> checksumsIn(Path checkpoint) {
+    return List.of();
+  }
+
   /** Reads a checkpoint through, and throws {@code DAMAGED} unless it matches any checksums. */
   default void verify(Path checkpoint) {}
 

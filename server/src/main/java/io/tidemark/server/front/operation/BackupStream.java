@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 final class BackupStream implements Source<BackupChunk> {
   private static final Logger LOG = LoggerFactory.getLogger(BackupStream.class);
 
-  private record Running(Backups.Opened opened, Backup backup) {}
+  private record Running(BackupViews.Opened opened, Backup backup) {}
 
   private final Backups backups;
   private final Caller caller;
@@ -67,7 +67,7 @@ final class BackupStream implements Source<BackupChunk> {
       chunk.setAt(Wire.version(running.opened().view().position()));
     }
     resumable = false;
-    running.opened().hold().run();
+    backups.views().use(running.opened());
     Bytes data = running.backup().next();
     if (data == null) {
       closed = true;
@@ -80,20 +80,20 @@ final class BackupStream implements Source<BackupChunk> {
   }
 
   private Running begin() {
-    Backups.Opened opened = backups.open(caller, request);
+    BackupViews.Opened opened = backups.open(caller, request);
     try {
       Backup backup = backups.read(caller, opened.view(), Wire.bytes(request.getAfterKey()));
       LOG.info("A backup of {} for {} begins", opened.view().position(), Audits.owner(caller));
       return new Running(opened, backup);
     } catch (RuntimeException e) {
-      opened.view().close();
+      backups.views().close(opened);
       throw e;
     }
   }
 
   private synchronized void release(String outcome) {
     if (running != null) {
-      Backups.Opened opened = running.opened();
+      BackupViews.Opened opened = running.opened();
       LOG.info(
           "The backup of {} for {} {} after {} bytes",
           opened.view().position(),
@@ -103,7 +103,7 @@ final class BackupStream implements Source<BackupChunk> {
       running.backup().close();
       running = null;
       if (resumable) {
-        backups.keep(opened);
+        backups.views().keep(opened);
       } else {
         backups.end(caller, opened);
       }

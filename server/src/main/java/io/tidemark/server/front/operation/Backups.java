@@ -6,6 +6,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadVersions;
+import io.tidemark.server.front.operation.BackupViews.Opened;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
 import io.tidemark.server.provenance.Attestor;
@@ -19,11 +20,10 @@ import io.tidemark.wire.v1.ArchiveSyncRequest;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Opens the state for backups. One of the newest version reads the engine's own snapshot, which
@@ -31,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * while, so that it can go on from there.
  */
 final class Backups {
-  private static final Duration KEPT_FOR = Duration.ofMinutes(10);
-
   private final Sources sources;
   private final ReadVersions versions;
   private final String cluster;
@@ -40,11 +38,9 @@ final class Backups {
   private final Attestor attestor;
   private final AuditedRequests acts;
 
-  /** Only the last is kept, since each holds write buffers and replaced rows. */
-  private final AtomicReference<@Nullable Opened> interrupted = new AtomicReference<>();
-
-  /** A version to read. If it is a past one, {@code hold} must run now and then. */
-  record Opened(View view, Runnable hold) {}
+  private final BackupViews views =
+      new BackupViews(
+          CompletableFuture.delayedExecutor(BackupViews.TICK.toNanos(), TimeUnit.NANOSECONDS));
 
   Backups(
       Sources sources,
@@ -105,19 +101,17 @@ final class Backups {
 
   Opened open(Caller caller, BackupRequest request) {
     if (!request.hasAt()) {
-      return new Opened(sources.engine().view(), () -> {});
+      return views.open(sources.engine().view(), () -> {});
     }
     TxId at = Wire.txId(request.getAt());
-    Opened kept = interrupted.get();
-    if (kept != null
-        && kept.view().position().equals(at)
-        && interrupted.compareAndSet(kept, null)) {
-      return kept;
+    Optional<Opened> kept = views.resume(at);
+    if (kept.isPresent()) {
+      return kept.get();
     }
     History history = sources.history();
     Runnable hold = () -> history.hold(Audits.owner(caller), at);
     hold.run();
-    return new Opened(sources.engine().viewAt(at), hold);
+    return views.open(sources.engine().viewAt(at), hold);
   }
 
   /** Records the act, and begins to read. */
@@ -137,23 +131,10 @@ final class Backups {
 
   void end(Caller caller, Opened opened) {
     sources.history().endHold(Audits.owner(caller), opened.view().position());
-    opened.view().close();
+    views.close(opened);
   }
 
-  /** Takes over the view of a backup that did not finish. */
-  void keep(Opened opened) {
-    Opened kept = new Opened(opened.view(), opened.hold());
-    Opened earlier = interrupted.getAndSet(kept);
-    if (earlier != null) {
-      earlier.view().close();
-    }
-    var _ =
-        Tasks.after(KEPT_FOR)
-            .thenRun(
-                () -> {
-                  if (interrupted.compareAndSet(kept, null)) {
-                    kept.view().close();
-                  }
-                });
+  BackupViews views() {
+    return views;
   }
 }

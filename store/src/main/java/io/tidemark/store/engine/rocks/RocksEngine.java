@@ -309,6 +309,11 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public List<StateFile> checksumsIn(Path checkpoint) {
+    return filesOf(checkpoint);
+  }
+
+  @Override
   public void verify(Path checkpoint) {
     var _ = positionOf(checkpoint);
   }

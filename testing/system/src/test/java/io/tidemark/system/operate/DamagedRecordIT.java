@@ -100,33 +100,17 @@ class DamagedRecordIT {
     long funded;
     try (var cluster = start(1);
         var notes = Notes.in(cluster)) {
-      funded = fund(notes);
-      String node = cluster.file().names().getFirst();
-      Await.until(
-          "a finished file", Notes.PATIENCE, () -> fileWith(funded, notes, node).isPresent());
-      // A copy falls due 256 MiB of log after the last, which may itself come among these writes.
-      notes.write(280);
-      Await.until(
-          "a copy with that file",
-          Notes.PATIENCE,
-          () -> {
-            notes.write(1);
-            return archived("state").stream().anyMatch(copy -> seqnoOf(copy) > funded + 200);
-          });
-      shell.ok("tidemark archive sync --dir c");
+      funded = fundAndArchiveACopy(notes);
     }
     for (String name : List.of("whole", "lacking")) {
       shell.ok("tidemark init --dir %s --from c".formatted(name));
     }
     String restore =
         "tidemark restore --archive %s ".formatted(folder.resolve("c/archive").toUri());
+    deleteChunkWith(funded, "log");
     assertThat(shell.ok(restore + "whole/east-1/node.toml")).doesNotContain("Passing over");
 
-    Files.delete(
-        archived("log").stream()
-            .filter(chunk -> seqnoOf(chunk) >= funded)
-            .findFirst()
-            .orElseThrow());
+    deleteChunkWith(funded, "log_twin");
     assertThat(shell.run(restore + "lacking/east-1/node.toml").output())
         .contains("--retire-damaged");
     shell.ok(restore + "--retire-damaged lacking/east-1/node.toml");
@@ -144,6 +128,44 @@ class DamagedRecordIT {
             .isEqualTo(retired >= funded);
       }
     }
+  }
+
+  @Test
+  void aRepairFromTheArchiveKeepsTheNodesOwnSoundFiles() throws IOException {
+    try (var cluster = start(1);
+        var notes = Notes.in(cluster)) {
+      long funded = fundAndArchiveACopy(notes);
+      String node = cluster.file().names().getFirst();
+      cluster.process(node).stop();
+      deleteChunkWith(funded, "log");
+      deleteChunkWith(funded, "log_twin");
+      for (Path table : notes.files(node, "engine/db", ".sst")) {
+        Files.delete(table);
+      }
+
+      cluster.start(List.of(node));
+
+      new Shell(folder).eventually("tidemark ledger statement --dir c north/a", "." + funded + " ");
+      assertThat(cluster.process(node).log()).content().contains("Rebuilding it from the archive");
+    }
+  }
+
+  /** Returns once a copy of the state names the finished file that has the funding. */
+  private long fundAndArchiveACopy(Notes notes) throws IOException {
+    long funded = fund(notes);
+    String node = notes.cluster().file().names().getFirst();
+    Await.until("a finished file", Notes.PATIENCE, () -> fileWith(funded, notes, node).isPresent());
+    // A copy falls due 256 MiB of log after the last, which may itself come among these writes.
+    notes.write(280);
+    Await.until(
+        "a copy with that file",
+        Notes.PATIENCE,
+        () -> {
+          notes.write(1);
+          return archived("state").stream().anyMatch(copy -> seqnoOf(copy) > funded + 200);
+        });
+    new Shell(folder).ok("tidemark archive sync --dir c");
+    return funded;
   }
 
   private LocalCluster start(int voters) throws IOException {
@@ -175,6 +197,11 @@ class DamagedRecordIT {
     notes.client().write(openAccount());
     var funding = Map.of("account", "north/a", "amount", 1, "currency", "EUR", "reference", "f");
     return notes.client().write(Write.call(Ledger.FUND, funding)).id().seqno();
+  }
+
+  private void deleteChunkWith(long seqno, String kind) throws IOException {
+    Files.delete(
+        archived(kind).stream().filter(chunk -> seqnoOf(chunk) >= seqno).findFirst().orElseThrow());
   }
 
   /** The archive's objects of one kind, oldest first. */

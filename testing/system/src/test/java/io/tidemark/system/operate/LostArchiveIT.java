@@ -70,7 +70,8 @@ class LostArchiveIT {
     lacking = fund("first");
     Path firstSegment = Path.of(node.data(), "log", "000000000001.seg");
     writeUntil("the log to be trimmed", noise(), () -> !Files.exists(firstSegment));
-    shell.ok("tidemark archive sync --dir c");
+    assertThat(shell.run("tidemark archive sync --dir c").output())
+        .contains("holds everything", "own disk");
 
     Path key = folder.resolve("c/certs/archive.key");
     String rightKey = Files.readString(key);
@@ -149,6 +150,8 @@ class LostArchiveIT {
 
     Path appends =
         folder.resolve("archive/" + cluster.file().cluster() + "/000000000000000/appends");
+    Path twins = appends.resolveSibling("appends_twin");
+    Files.move(twins, folder.resolve("twins"));
     Files.move(appends, folder.resolve("away"));
     Shell.Result check = shell.run("tidemark archive check --dir c");
     Files.move(folder.resolve("away"), appends);

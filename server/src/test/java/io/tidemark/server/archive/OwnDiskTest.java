@@ -1,0 +1,38 @@
+package io.tidemark.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OwnDiskTest {
+  @TempDir Path data;
+  @TempDir Path mountPoint;
+
+  @Test
+  void aLoneVotersBareMountPointIsRefusedAndATrialsIsNamed() throws IOException {
+    var real = new OwnDisk(mountPoint.toUri(), data, false);
+    var trial = new OwnDisk(mountPoint.toUri(), data, true);
+
+    assertThatIOException().isThrownBy(() -> real.requireApart(true)).withMessage(OwnDisk.FINDING);
+    real.requireApart(false);
+    trial.requireApart(true);
+
+    assertThat(real.holdsTheArchive()).isFalse();
+    assertThat(trial.holdsTheArchive()).isTrue();
+  }
+
+  @Test
+  void anotherFileSystemAndABucketAreApart() throws IOException {
+    for (String url : List.of("file:///dev", "s3://bucket/prefix")) {
+      var disk = new OwnDisk(URI.create(url), data, false);
+      disk.requireApart(true);
+      assertThat(disk.holdsTheArchive()).isFalse();
+    }
+  }
+}
