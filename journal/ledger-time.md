@@ -49,4 +49,4 @@ most a week after all nodes were down. A longer step takes an administrator. An 
 After a step back, payments get late dates that lie close together, until the clocks catch up. After a long step or stop, statements up to the present stay
 provisional until an administrator acts. A statement on an idle cluster commits a tick. The cost in throughput has not been measured.
 
-While a node of 0.2.0 may still lead, dates are not in order, and the margin of 5 s still applies.
+While a node of 0.2.0 may still lead, dates are not in order, and [no span of time is final](bugs/final-statement-during-the-upgrade.md).

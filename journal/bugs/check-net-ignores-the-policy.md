@@ -17,6 +17,7 @@ A policy that keeps a reserve threw the ledger's own `insufficient_funds`. `chec
 ## The fix
 
 The attempt's reason is the answer. A netting now adds its credits first, so that both still say `no_such_account` for an unknown payee when the payer is short as well.
+An attempt also judges its counters in the order of their first use, as the sequencer does. It went by their first write, so a policy that only read a balance could change the reason.
 
 ## The test
 

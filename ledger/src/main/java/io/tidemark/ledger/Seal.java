@@ -34,12 +34,6 @@ record Seal(Bytes key, TxId txid) {
     return row == null ? null : new Seal(row.key(), row.version());
   }
 
-  /** When the newest was made, or zero. */
-  static long newestMs(Reader reader) {
-    Row row = newestRow(reader);
-    return row == null ? 0 : Json.read(row.value(), Period.class).sealedMs();
-  }
-
   /** How many periods have been sealed. */
   static long count(Reader reader) {
     Row row = newestRow(reader);

@@ -218,7 +218,7 @@ public final class Statements {
     boolean hasEnded =
         place.end != null
             ? tx.isCommitted(place.end)
-            : until == null || isFinal(tx, millis(until), part);
+            : until == null || tx.reaches(Instant.ofEpochMilli(millis(until)));
     Boolean provisional = hasEnded ? null : true;
     if (more) {
       return new Page(entries, next, true, null, null, provisional);
@@ -242,14 +242,6 @@ public final class Statements {
     Instant edge =
         place.part == Part.BEFORE && query.since() != null ? query.since() : query.until();
     return place.part != Part.AFTER && edge != null && !Edges.isInOrder(start, millis(edge));
-  }
-
-  /** Until every node has been upgraded from 0.2.0, a later entry or seal also ends a span. */
-  private static boolean isFinal(Transaction tx, long untilMs, Part part) {
-    return (LedgerTime.start(tx) == null
-            && (part == Part.AFTER
-                || Seal.newestMs(tx) - LedgerTime.OLD_DISORDER_MILLIS >= untilMs))
-        || tx.reaches(Instant.ofEpochMilli(untilMs));
   }
 
   /** The present balances by currency, if the caller may know them. */

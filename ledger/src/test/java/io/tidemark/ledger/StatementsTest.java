@@ -152,7 +152,7 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
-  void whileAnEarlierReleaseMayLeadASpanIsProvisionalUntilNoPaymentInFlightCanJoinIt() {
+  void whileAnEarlierReleaseMayLeadNoSpanIsFinal() {
     store.runEarlierRelease();
     Instant start = store.now;
     var query = new Statements.Query("a/1", null, null, null, start.plusSeconds(10), null, null);
@@ -162,8 +162,13 @@ class StatementsTest extends LedgerFixture {
     Statements.Page early = whole(A, query);
     assertThat(early.provisional()).isTrue();
 
+    store.now = start.plusSeconds(60);
+    var _ = store.seal();
+    assertThat(whole(A, query).provisional()).isTrue();
+
     payAt(start, 9);
-    store.now = start.plusSeconds(15);
+    store.keepsDatesInOrder = true;
+    store.now = start.plusSeconds(61);
     var _ = store.seal();
     Statements.Page rest = whole(A, query.at(early.next()));
     assertThat(rest.provisional()).isNull();

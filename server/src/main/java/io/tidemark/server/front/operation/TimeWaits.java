@@ -7,7 +7,6 @@ import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.replica.time.Ticks;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.store.txn.time.Reach;
-import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.QueryReply;
 import io.tidemark.wire.v1.QueryRequest;
 import io.tidemark.wire.v1.ReadOptions;
@@ -71,14 +70,12 @@ final class TimeWaits {
     if (wait == null) {
       return completedFuture(first);
     }
-    // While release 0.2.0 may lead, no date closes a span, and only the wait speaks for it.
-    boolean isDated = committedMillis > 0;
-    Reach reach = isDated ? this::isCommittedPast : (_, asked) -> !asked.isAfter(time);
     var again = request.toBuilder().setOptions(onceCaughtUp(request.getOptions())).build();
     return (wait.isPositive() ? Tasks.after(wait) : Tasks.now())
-        .thenCompose(_ -> Tasks.within(CATCHING_UP, isDated ? tickPast(time, 1) : catchUp()))
+        .thenCompose(_ -> Tasks.within(CATCHING_UP, tickPast(time, 1)))
         .exceptionally(_ -> false)
-        .thenCompose(isPast -> isPast ? run(origin, again, reach) : completedFuture(first));
+        .thenCompose(
+            isPast -> isPast ? run(origin, again, this::isCommittedPast) : completedFuture(first));
   }
 
   private CompletableFuture<QueryReply> run(
@@ -111,14 +108,5 @@ final class TimeWaits {
     return options.getView() == View.VIEW_LINEARIZABLE
         ? options.toBuilder().setView(View.VIEW_COMMITTED).build()
         : options;
-  }
-
-  /** Whether all that a linearizable read has, and all that is Pending here, got committed here. */
-  private CompletableFuture<Boolean> catchUp() {
-    var linearizable = ReadOptions.newBuilder().setView(View.VIEW_LINEARIZABLE).build();
-    return completedFuture(linearizable)
-        .thenCompose(options -> versions.choose(options).ready())
-        .thenCompose(_ -> versions.committed(Wire.version(sources.store().head())))
-        .thenApply(_ -> true);
   }
 }

@@ -10,12 +10,14 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.replica.answer.Revocations;
+import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.front.admission.ReadingAccount;
@@ -39,6 +41,7 @@ import java.lang.reflect.Proxy;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** The caller's Pending write turns Invalid while the node catches up for a query. */
@@ -69,35 +72,58 @@ class TimeWaitsTest {
 
   @Test
   void aDateThatIsOnlyPendingMakesNothingFinal() {
-    var dated = new BatchWriter();
-    dated.beginDated(HEAD.term(), HEAD.seqno(), FAR_AHEAD.toEpochMilli(), true);
-    dated.endTransaction();
-    TxBatch head = dated.seal();
+    TxBatch head = datedHead();
 
     assertThat(ask(View.VIEW_CURRENT, FAR_AHEAD, head, new TxId(1, 1))).isEqualTo("false");
     assertThat(ask(View.VIEW_CURRENT, FAR_AHEAD, head, HEAD)).isEqualTo("true");
   }
 
+  @Test
+  void nothingIsFinalWhileDatesAreNotInOrder() {
+    assertThat(ask(View.VIEW_COMMITTED, Instant.EPOCH, TxBatch.empty(HEAD), HEAD))
+        .isEqualTo("false");
+  }
+
+  /** The query runs twice, with a tick between. */
   private static String ask(View view) {
-    return ask(view, Instant.EPOCH, TxBatch.empty(HEAD), HEAD);
+    return ask(view, Instant.ofEpochMilli(2), datedHead(), new TxId(1, 1));
+  }
+
+  private static TxBatch datedHead() {
+    return dated(HEAD, FAR_AHEAD.toEpochMilli());
+  }
+
+  private static TxBatch dated(TxId id, long millis) {
+    var dated = new BatchWriter();
+    dated.beginDated(id.term(), id.seqno(), millis, true);
+    dated.endTransaction();
+    return dated.seal();
   }
 
   /** A query needs no other parts of a node than these. */
   @SuppressWarnings("NullAway")
   private static String ask(View view, Instant time, TxBatch head, TxId committed) {
     var store = new Store(new MemoryEngine(), WindowLimits.defaults());
-    store.apply(TxBatch.empty(new TxId(1, 1)));
+    store.apply(committed.equals(HEAD) ? TxBatch.empty(new TxId(1, 1)) : dated(committed, 1));
     store.apply(head);
     TermHistory terms = TermHistory.EMPTY.with(1, 1).with(2, 2);
-    var replicaStatus = new ReplicaStatus(2, "n", true, true, HEAD, committed, terms, HEAD, 0);
+    var watermark = new AtomicReference<>(committed);
     var replica =
         (ReplicaService)
             Proxy.newProxyInstance(
                 ReplicaService.class.getClassLoader(),
                 new Class<?>[] {ReplicaService.class},
-                (_, method, _) ->
+                (_, method, arguments) ->
                     switch (method.getName()) {
-                      case "replicaStatus" -> replicaStatus;
+                      case "replicaStatus" ->
+                          new ReplicaStatus(
+                              2, "n", true, true, HEAD, watermark.get(), terms, HEAD, 0);
+                      case "submit" -> {
+                        watermark.set(HEAD);
+                        ((Write) ((List<?>) arguments[0]).getFirst())
+                            .settled(null, TxStatus.COMMITTED);
+                        yield null;
+                      }
                       case "prepareRead" -> completedFuture(true);
                       case "open" -> store.snapshotAt(HEAD);
                       case "vouch" -> true;

@@ -471,7 +471,7 @@ final class ReadWriteSet implements StoredReader {
     if (known != null) {
       return known;
     }
-    KeyAccess access = new KeyAccess(key);
+    KeyAccess access = new KeyAccess(key, accesses.isEmpty() ? 0 : accesses.getLast().place + 1);
     accesses.add(access);
     hasAccessedSetting |= isSetting(key);
     if (byKey != null) {

@@ -3,6 +3,8 @@ package io.tidemark.store.txn.execute;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.txn.flat.KeyAccess;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,7 +60,9 @@ final class Savepoint {
    */
   void requireWithinBounds() {
     boolean overflows = false;
-    for (Map.Entry<KeyAccess, Change> each : changes.entrySet()) {
+    var inOrderOfUse = new ArrayList<>(changes.entrySet());
+    inOrderOfUse.sort(Comparator.comparingInt(each -> each.getKey().place));
+    for (Map.Entry<KeyAccess, Change> each : inOrderOfUse) {
       KeyAccess now = each.getKey();
       Change change = each.getValue();
       overflows |= now.overflows() && !change.before().overflows();

@@ -35,6 +35,10 @@ public final class KeyAccess {
       new Bound(Long.MAX_VALUE, Long.MIN_VALUE, Bound.OVERFLOW, null);
 
   public final StoredKey key;
+
+  /** Rises in the order in which the run first used its keys. */
+  public final int place;
+
   public Dependence dependence = Dependence.NONE;
 
   /** Whether {@link #fetched} has been looked up. A blind write may skip that. */
@@ -65,8 +69,9 @@ public final class KeyAccess {
   private @Nullable Bound bound;
   private @Nullable Set<Bound> otherBounds;
 
-  public KeyAccess(StoredKey key) {
+  public KeyAccess(StoredKey key, int place) {
     this.key = key;
+    this.place = place;
   }
 
   /** Names a stored key for an error message. */
@@ -166,7 +171,7 @@ public final class KeyAccess {
 
   /** An access of the same key with the same writes, and no read. */
   public KeyAccess copyOfWrites() {
-    var copy = new KeyAccess(key);
+    var copy = new KeyAccess(key, place);
     copy.restoreWrites(this);
     return copy;
   }

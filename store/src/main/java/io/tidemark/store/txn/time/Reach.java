@@ -21,12 +21,11 @@ public interface Reach {
 
   /**
    * How long it is until nothing more is dated before a time, or null if the time is too far ahead.
-   * While release 0.2.0 may lead, which a version with no date shows, that is some seconds later.
+   * While release 0.2.0 may lead, which a version with no date shows, it is always null: that
+   * release can commit a payment any time after it has dated it.
    */
   static @Nullable Duration waitFor(Instant time, long nowMillis, long latestMillis) {
     Duration left = Instant.ofEpochMilli(nowMillis).until(time);
-    return left.compareTo(LONGEST_WAIT) > 0
-        ? null
-        : left.plusMillis(latestMillis == 0 ? LedgerTime.OLD_DISORDER_MILLIS : 0);
+    return latestMillis == 0 || left.compareTo(LONGEST_WAIT) > 0 ? null : left;
   }
 }

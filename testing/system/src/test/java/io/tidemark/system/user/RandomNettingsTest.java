@@ -114,6 +114,7 @@ class RandomNettingsTest {
   private enum Rule implements Application {
     NONE,
     RESERVE,
+    ONLY_LOOKS,
     NO_FROZEN_PAYEE,
     NOTHING_LARGE,
     FEE;
@@ -130,8 +131,10 @@ class RandomNettingsTest {
 
     private Object screen(Transaction tx, ProposedPayment payment) {
       Bytes funds =
-          this == RESERVE ? tx.get(Tables.AVAILABLE, Keys.balance(payment.from(), "EUR")) : null;
-      if (funds != null && funds.asLong() - 50 < payment.amount()) {
+          this == RESERVE || this == ONLY_LOOKS
+              ? tx.get(Tables.AVAILABLE, Keys.balance(payment.from(), "EUR"))
+              : null;
+      if (this == RESERVE && funds != null && funds.asLong() - 50 < payment.amount()) {
         throw Declines.INSUFFICIENT_FUNDS;
       } else if (this == NO_FROZEN_PAYEE
           && tx.get(Tables.FROZEN, Keys.bank(Keys.bankOf(payment.to()))) != null) {
