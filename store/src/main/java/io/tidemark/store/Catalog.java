@@ -36,6 +36,7 @@ public final class Catalog implements Catalogs {
   private final Map<String, Application> applications = new HashMap<>();
   private final Map<String, Procedure<?>> procedures = new HashMap<>();
   private final Map<String, String> procedureOwners = new HashMap<>();
+  private final Map<String, ClassLoader> procedureLoaders = new HashMap<>();
   private final Map<String, StoredTable> retired = new HashMap<>();
   private final List<Sweep> sweeps = new ArrayList<>();
   private final Map<String, List<EventType>> events = new HashMap<>();
@@ -78,6 +79,9 @@ public final class Catalog implements Catalogs {
       for (Procedure<?> procedure : application.procedures()) {
         claim(catalog.procedureOwners, "procedure", procedure.name(), name);
         catalog.procedures.put(procedure.name(), procedure);
+        if (application instanceof ContextLoader.Owner owner) {
+          catalog.procedureLoaders.put(procedure.name(), owner.loader());
+        }
         if (!procedure.isQuery() && !application.unaudited().contains(procedure.name())) {
           catalog.audited.add(procedure.name());
         }
@@ -223,6 +227,11 @@ public final class Catalog implements Catalogs {
   /** The application that declares the table, if this node runs it. */
   public Optional<Application> applicationOf(String table) {
     return Optional.ofNullable(tableOwners.get(table)).map(applications::get);
+  }
+
+  /** The context class loader for a procedure's code. Null if it is on the class path. */
+  public @Nullable ClassLoader loaderOf(String procedure) {
+    return procedureLoaders.get(procedure);
   }
 
   public boolean hasProcedure(String name) {

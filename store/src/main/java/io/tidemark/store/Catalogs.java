@@ -56,4 +56,9 @@ public interface Catalogs {
   default List<Table> tables() {
     return latest().tables();
   }
+
+  /** Names each function of an application that has lately failed on this node, or is stuck. */
+  default List<String> faults() {
+    return List.of();
+  }
 }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,15 @@ public final class Sweeper {
   /** While other walks go on, a table is walked again this long after its own has ended. */
   private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(1);
 
+  /** A sweep's own function has failed on a row, which costs only that row. */
+  public static final class BadRow extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    BadRow(Sweep sweep, Row row, RuntimeException cause) {
+      super("the sweep of %s passes over row %s".formatted(sweep.table().name(), row.key()), cause);
+    }
+  }
+
   /** A row to look at again at that time. */
   private record Note(Instant due, Bytes key) {}
 
@@ -53,6 +63,9 @@ public final class Sweeper {
   private final Consumer<List<Write>> proposer;
   private final Runnable onAnswered;
   private final AtomicInteger inFlight = new AtomicInteger();
+
+  /** The first of this step. */
+  private @Nullable BadRow badRow;
 
   /** {@code onAnswered} runs, on any thread, when the last call of a page has its answer. */
   public Sweeper(Principal self, Consumer<List<Write>> proposer, Runnable onAnswered) {
@@ -67,10 +80,13 @@ public final class Sweeper {
 
   /**
    * Looks at the next page and sends calls that are due. Returns false once a round of all the
-   * sweeps has ended and none is left. If it throws, the rest of that table is left until the next
-   * round.
+   * sweeps has ended and none is left. If a read fails, the rest of that table is left until the
+   * next round.
+   *
+   * @throws BadRow after the whole step, if it had to pass over any row
    */
   public boolean step(List<Sweep> sweeps, Reader committed, Instant now) {
+    badRow = null;
     follow(sweeps);
     walks.forEach(walk -> walk.restartIfRested(now));
     // The walk that has read least goes first. It rests at its end, so no other starves.
@@ -82,6 +98,9 @@ public final class Sweeper {
       next.ifPresent(walk -> walk.noteNextPage(committed, now));
     } finally {
       sendDue(committed, now);
+    }
+    if (badRow != null) {
+      throw badRow;
     }
     if (next.isPresent() || isAnyDue(now)) {
       return true;
@@ -155,7 +174,7 @@ public final class Sweeper {
       Instant horizon = now.plus(LOOK_AHEAD);
       List<Row> page = committed.scan(sweep.table(), new KeyRange(from, null), PAGE_ROWS);
       for (Row row : page) {
-        Instant due = sweep.due().at(row);
+        Instant due = ask(sweep.due()::at, row);
         if (due != null
             && due.isBefore(horizon)
             && notes.add(new Note(due, row.key()))
@@ -176,12 +195,26 @@ public final class Sweeper {
     /** Reads the row again, since it or the sweep may have changed since it was noted. */
     void callFirstNoted(Reader committed, Instant now, List<Write> calls) {
       for (Row row : committed.scan(sweep.table(), KeyRange.only(notes.removeFirst().key), 1)) {
-        Instant due = sweep.due().at(row);
+        Instant due = ask(sweep.due()::at, row);
         if (due != null && !due.isAfter(now)) {
-          var call =
-              new Operation.Call(sweep.procedure(), Json.write(sweep.arguments().apply(row)));
-          calls.add(new Call(Request.ofSweep(self, call)));
+          Bytes arguments = ask(each -> Json.write(sweep.arguments().apply(each)), row);
+          if (arguments != null) {
+            calls.add(
+                new Call(Request.ofSweep(self, new Operation.Call(sweep.procedure(), arguments))));
+          }
         }
+      }
+    }
+
+    /** Null if the sweep's function throws. */
+    private <T> @Nullable T ask(Function<Row, @Nullable T> function, Row row) {
+      try {
+        return function.apply(row);
+      } catch (RuntimeException e) {
+        if (badRow == null) {
+          badRow = new BadRow(sweep, row, e);
+        }
+        return null;
       }
     }
   }

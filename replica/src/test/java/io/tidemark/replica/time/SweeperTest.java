@@ -73,6 +73,20 @@ class SweeperTest {
   }
 
   @Test
+  void aRowOnWhichEitherFunctionThrowsCostsOnlyThatRow() {
+    var sweep =
+        new Sweep(
+            DUE,
+            "p",
+            row -> Instant.ofEpochMilli(-Math.abs(1 / (row.key().asLong() - 1))),
+            row -> 1 / (row.key().asLong() - 3));
+
+    assertThatThrownBy(() -> step(List.of(sweep))).isInstanceOf(RuntimeException.class);
+
+    assertThat(sent).hasSize(Sweeper.PAGE_ROWS - 2);
+  }
+
+  @Test
   void aRowThatWasSeenIsCalledForAtItsTimeWhereverTheWalkIsUnlessItHasGone() {
     Instant soon = Instant.EPOCH.plusSeconds(60);
     var sweeps =

@@ -8,14 +8,8 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Limits;
-import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Application;
-import io.tidemark.api.procedure.EventType;
-import io.tidemark.api.procedure.Procedure;
-import io.tidemark.api.procedure.RecordIndexer;
-import io.tidemark.api.procedure.Sweep;
-import io.tidemark.api.procedure.Table;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.Activation;
@@ -31,6 +25,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,14 +33,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,6 +64,8 @@ public final class JarLibrary implements Library {
    */
   private static final int MOST_VERSIONS = 256;
 
+  private static final Duration LOADING_LIMIT = Duration.ofSeconds(30);
+
   /**
    * A version's jars, its own first, and the applications in that one.
    *
@@ -81,28 +77,12 @@ public final class JarLibrary implements Library {
       List<String> applications,
       @Nullable Boolean inLib) {}
 
-  /** What an application declared when it was loaded, so that it is asked only once. */
-  private record Declared(
-      String name,
-      List<Table> tables,
-      List<Procedure<?>> procedures,
-      List<Sweep> sweeps,
-      List<EventType> events,
-      Set<String> unaudited,
-      @Nullable RecordIndexer recordIndexer,
-      Application code)
-      implements Application {
-    @Override
-    public void total(Table table, Row row, ObjLongConsumer<String> totals) {
-      code.total(table, row, totals);
-    }
-  }
-
   private final Path folder;
   private final BuiltIn builtIn;
   private final Map<String, Manifest> manifests = new ConcurrentSkipListMap<>();
   private final Map<String, String> listed = new TreeMap<>();
-  private final Map<String, List<Application>> loaded = new ConcurrentHashMap<>();
+  private final Map<String, List<GuardedApplication>> loaded = new ConcurrentHashMap<>();
+  private final Map<String, Guard> loadings = new ConcurrentHashMap<>();
   private final AtomicInteger additions = new AtomicInteger();
   private volatile HeldVersions holdings;
 
@@ -160,6 +140,16 @@ public final class JarLibrary implements Library {
     return one != null && two != null && one.jars().getFirst().equals(two.jars().getFirst());
   }
 
+  @Override
+  public List<String> faults() {
+    return Stream.concat(
+            loadings.values().stream().flatMap(guard -> guard.fault().stream()),
+            loaded.values().stream().flatMap(List::stream).flatMap(GuardedApplication::faults))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Whether the version is held, and has not failed to load. */
   boolean canRun(String version) {
     return manifests.containsKey(version) && !List.of().equals(loaded.get(version));
@@ -196,7 +186,7 @@ public final class JarLibrary implements Library {
     for (int i = 0; i < jars.size(); i++) {
       store(jar(hashes.get(i)), jars.get(i).array());
     }
-    List<Application> applications = loadListed(hashes, version.providers());
+    List<GuardedApplication> applications = loadListed(hashes, version.providers());
     var _ = Catalog.of(withBuiltIn(applications)); // Refuses names that clash.
     List<String> names = applications.stream().map(Application::name).toList();
     var manifest = new Manifest(hashes, version.providers(), names, version.inLib());
@@ -208,7 +198,7 @@ public final class JarLibrary implements Library {
     LOG.info("Loaded {}, version {}, from the state", names, version.name());
   }
 
-  private List<Application> withBuiltIn(List<Application> own) {
+  private List<Application> withBuiltIn(List<? extends Application> own) {
     List<Application> all = new ArrayList<>(builtIn.applications());
     all.add(new Activation());
     all.addAll(own);
@@ -278,7 +268,7 @@ public final class JarLibrary implements Library {
       }
       List<String> needed = neededBy(each.getKey(), jars, neededByAll);
       String version = StoredVersion.nameOf(needed);
-      List<Application> applications = loadListed(needed, each.getValue().providers());
+      List<GuardedApplication> applications = loadListed(needed, each.getValue().providers());
       List<String> names = applications.stream().map(Application::name).toList();
       var manifest =
           new Manifest(
@@ -310,11 +300,11 @@ public final class JarLibrary implements Library {
     return found;
   }
 
-  private List<Application> loadListed(List<String> jars, List<String> providers)
+  private List<GuardedApplication> loadListed(List<String> jars, List<String> providers)
       throws IOException {
     try {
       return load(jars, providers);
-    } catch (RuntimeException | LinkageError | ServiceConfigurationError e) {
+    } catch (RuntimeException e) {
       throw new IOException(
           "application %s cannot be loaded: %s"
               .formatted(String.join(", ", providers), Throwables.getRootCause(e)),
@@ -322,7 +312,7 @@ public final class JarLibrary implements Library {
     }
   }
 
-  private List<Application> loadEarlier(String version) {
+  private List<GuardedApplication> loadEarlier(String version) {
     Manifest manifest =
         manifests.getOrDefault(version, new Manifest(List.of(), List.of(), List.of(), false));
     try {
@@ -332,33 +322,36 @@ public final class JarLibrary implements Library {
         }
       }
       return load(manifest.jars(), manifest.providers());
-    } catch (IOException | RuntimeException | LinkageError | ServiceConfigurationError e) {
+    } catch (IOException | RuntimeException e) {
       LOG.error("Version {} of {} cannot be loaded", version, manifest.applications(), e);
       return List.of();
     }
   }
 
-  private List<Application> load(List<String> jars, List<String> providers) throws IOException {
+  private List<GuardedApplication> load(List<String> jars, List<String> providers)
+      throws IOException {
     URL[] urls = new URL[jars.size()];
     for (int i = 0; i < urls.length; i++) {
       urls[i] = jar(jars.get(i)).toUri().toURL();
     }
     var loader = new ApplicationLoader(urls, builtIn.release());
+    return loadings
+        .computeIfAbsent(
+            StoredVersion.nameOf(jars),
+            _ ->
+                new Guard(
+                    "application " + String.join(", ", providers) + ": the declaration",
+                    LOADING_LIMIT,
+                    System::nanoTime))
+        .call(loader, _ -> instantiate(providers, loader));
+  }
+
+  private List<GuardedApplication> instantiate(List<String> providers, ClassLoader loader) {
     return ServiceLoader.load(Application.class, loader).stream()
         .filter(provider -> providers.contains(provider.type().getName()))
         .filter(provider -> builtIn.applications().stream().noneMatch(provider.type()::isInstance))
         .map(ServiceLoader.Provider::get)
-        .<Application>map(
-            each ->
-                new Declared(
-                    each.name(),
-                    List.copyOf(each.tables()),
-                    List.copyOf(each.procedures()),
-                    List.copyOf(each.sweeps()),
-                    List.copyOf(each.events()),
-                    Set.copyOf(each.unaudited()),
-                    each.recordIndexer(),
-                    each))
+        .map(each -> new GuardedApplication(each, loader))
         .toList();
   }
 

@@ -191,6 +191,11 @@ public final class DeployedCatalogs implements Catalogs {
     return library;
   }
 
+  @Override
+  public List<String> faults() {
+    return library.faults();
+  }
+
   /** The catalog of the built-in applications alone. It never reads the store. */
   public Catalog builtIn() {
     return builtInCatalog;

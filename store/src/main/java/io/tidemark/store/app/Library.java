@@ -1,5 +1,6 @@
 package io.tidemark.store.app;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of applications that this node can run. None ever changes or goes. Thread-safe. */
@@ -14,6 +15,11 @@ public interface Library {
   /** Whether this node holds both versions, and they have the same jar of their own. */
   default boolean differOnlyInLibraries(String version, String other) {
     return false;
+  }
+
+  /** See {@link io.tidemark.store.Catalogs#faults}. */
+  default List<String> faults() {
+    return List.of();
   }
 
   /** The code, or null if this node does not hold that version. */

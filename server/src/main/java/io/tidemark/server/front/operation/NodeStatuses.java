@@ -1,5 +1,7 @@
 package io.tidemark.server.front.operation;
 
+import static java.util.stream.Collectors.joining;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
@@ -53,6 +55,9 @@ public final class NodeStatuses {
 
   /** Gates hold this many writes only while one of them limits the rate. */
   private static final int BACKLOG = 1000;
+
+  /** A status names at most this many of the applications' faulty functions. */
+  private static final int MOST_FAULTS = 10;
 
   /** With less, the next file of the log or the engine may not fit. */
   private static final long LEAST_FREE_BYTES = 64L << 20;
@@ -260,9 +265,14 @@ public final class NodeStatuses {
     }
     GateCounts gates = sources.replica().writeFlow().gates();
     Gate gate = gates.busiest();
-    return gates.heldInAll() > BACKLOG
-        ? "%s: %d writes wait because %s".formatted(gate.label(), gates.held(gate), gate.cause())
-        : auditLimit.get();
+    if (gates.heldInAll() > BACKLOG) {
+      return "%s: %d writes wait because %s"
+          .formatted(gate.label(), gates.held(gate), gate.cause());
+    }
+    String audits = auditLimit.get();
+    return audits.isEmpty()
+        ? sources.catalog().faults().stream().limit(MOST_FAULTS).collect(joining("; "))
+        : audits;
   }
 
   private static NodeStop stop(Stop stop) {

@@ -5,9 +5,11 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadVersions;
+import io.tidemark.server.app.Guard;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.Snapshot;
@@ -123,15 +125,26 @@ final class TableList {
 
   private boolean isShown(Table table) {
     Bytes own = caller.readsEverything() ? Bytes.EMPTY : Bytes.utf8(caller.name() + "/");
-    boolean mayRead = access.allows(table.readRule(), own);
+    boolean mayRead = allows(table.readRule(), own);
     if (active.contains(table.name())) {
-      return mayRead
-          || table.indexes().stream().anyMatch(index -> access.allows(index.readRule(), own));
+      return mayRead || table.indexes().stream().anyMatch(index -> allows(index.readRule(), own));
     }
     // A record table cannot be dropped, and its rows may all be in the archive.
     return mayRead
         && (table.layout() == Table.Layout.RECORD
             || !snapshot.scan(table, KeyRange.prefix(own), 1).isEmpty());
+  }
+
+  /** A faulty rule lets nobody read, so it hides its table, and the others are still listed. */
+  private boolean allows(ReadRule rule, Bytes key) {
+    try {
+      return access.allows(rule, key);
+    } catch (RuntimeException e) {
+      if (Guard.isPassing(e)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private DeclaredTable describe(Table table) {

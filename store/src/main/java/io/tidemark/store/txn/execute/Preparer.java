@@ -17,6 +17,7 @@ import io.tidemark.api.procedure.RetiredRecord;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalogs;
+import io.tidemark.store.ContextLoader;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
@@ -265,9 +266,7 @@ public final class Preparer {
     context.findReachIn(reach);
     context.findRetiredRowsIn(archive);
     try {
-      Result result =
-          resultOf(
-              operate(call, context, snapshot, RunningCall.Kind.QUERY), Limits.QUERY_RESULT_BYTES);
+      Result result = perform(call, context, snapshot, RunningCall.Kind.QUERY);
       context.requireInTime(context.finish());
       return result;
     } catch (Decline decline) {
@@ -433,8 +432,7 @@ public final class Preparer {
     }
     var kind = attempt.wasDeferred() ? RunningCall.Kind.RERUN : RunningCall.Kind.FIRST_RUN;
     try {
-      Result result =
-          resultOf(operate(request.operation(), context, snapshot, kind), Limits.RESULT_BYTES);
+      Result result = perform(request.operation(), context, snapshot, kind);
       if (request.caller().role().runsTheCluster()) {
         AuditedCalls.record(request, attempt.millis, context.readWriteSet().hasWrites(), context);
       }
@@ -448,6 +446,20 @@ public final class Preparer {
       context.readWriteSet().dropWrites();
       return new Ending.Ran(
           new Result.Declined(decline.reason(), Bytes.EMPTY, context.callNumber()), record);
+    }
+  }
+
+  /** Binding a call's arguments and writing its result run the application's code too. */
+  private Result perform(
+      Operation operation, TransactionContext context, Snapshot snapshot, RunningCall.Kind kind) {
+    ClassLoader loader =
+        operation instanceof Operation.Call call
+            ? context.catalog().loaderOf(call.procedure())
+            : null;
+    try (var _ = ContextLoader.use(loader)) {
+      return resultOf(
+          operate(operation, context, snapshot, kind),
+          kind == RunningCall.Kind.QUERY ? Limits.QUERY_RESULT_BYTES : Limits.RESULT_BYTES);
     }
   }
 

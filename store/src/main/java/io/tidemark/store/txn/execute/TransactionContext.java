@@ -26,6 +26,7 @@ import io.tidemark.api.procedure.RetiredRecord;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
+import io.tidemark.store.ContextLoader;
 import io.tidemark.store.Retirement;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredReader;
@@ -129,6 +130,7 @@ final class TransactionContext implements StoredTransaction {
       @Nullable String callingApplication,
       boolean onlyReads,
       int callNumber,
+      @Nullable ClassLoader loader,
       Runnable body) {}
 
   TransactionContext(
@@ -637,9 +639,13 @@ final class TransactionContext implements StoredTransaction {
 
   private <A> @Nullable Object run(Procedure<A> procedure, Object arguments) {
     Class<A> type = procedure.arguments();
-    A bound =
-        type.isInstance(arguments) ? type.cast(arguments) : Json.read(Json.write(arguments), type);
-    return procedure.body().run(this, bound);
+    try (var _ = ContextLoader.use(catalog().loaderOf(procedure.name()))) {
+      A bound =
+          type.isInstance(arguments)
+              ? type.cast(arguments)
+              : Json.read(Json.write(arguments), type);
+      return procedure.body().run(this, bound);
+    }
   }
 
   @Override
@@ -673,7 +679,9 @@ final class TransactionContext implements StoredTransaction {
         if (numberedCalls != null) {
           numberedCalls.current = all.get(i).callNumber();
         }
-        all.get(i).body().run();
+        try (var _ = ContextLoader.use(all.get(i).loader())) {
+          all.get(i).body().run();
+        }
       }
     } finally {
       takeRightsOf(here);
@@ -681,7 +689,13 @@ final class TransactionContext implements StoredTransaction {
   }
 
   private LastStep stepHere(Runnable body) {
-    return new LastStep(called, callingApplication, onlyReads, callNumber(), body);
+    return new LastStep(
+        called,
+        callingApplication,
+        onlyReads,
+        callNumber(),
+        Thread.currentThread().getContextClassLoader(),
+        body);
   }
 
   private void takeRightsOf(LastStep step) {

@@ -1,0 +1,41 @@
+# One guard around an application's functions
+
+**Decided:** a node wraps each function of a jar as it loads it. The function runs on another thread, while the node's thread waits for at most 2 s.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+## The problem
+
+Procedures had a time limit, and whatever they threw was caught. Read rules, extractors, events, sweeps, indexers and totals
+had neither, and ran on threads that all applications share. Testers (models) stopped a whole cluster with one `Error`, and the
+ledger's events and lapses with one loop.
+
+## Options
+
+Only the last was built.
+
+| Idea | Verdict |
+| --- | --- |
+| Catch `Throwable` at each caller | It does nothing for a hang, and the next caller forgets it |
+| Interrupt an overdue thread | The testers' loops ignore that, and an interrupt closes any file channel that the thread is using |
+| Rewrite loops as classes are loaded | It misses locks, sockets and loops inside the JDK |
+| Replace a stuck thread of the node | That thread holds locks, snapshots and half-built indexes |
+| Run the function on a thread that owns nothing | Kept |
+
+## What follows from it
+
+- A read rule's reads are handed back to the waiting thread. Otherwise a rule that was given up could read a snapshot whose native memory is freed.
+  Postings and totals are collected, and handed on after the function has returned.
+- A function that overruns is refused for 30 s, and for as long as four of its runs are stuck. That bounds both the time that it takes from a shared thread and the threads that it keeps.
+- A false alarm costs a period its totals. So neither a pause of the process nor a wait for a processor is charged.
+- An extractor that its own version's procedure reaches runs directly, since that run is watched already. The write path thus gains no hand-over.
+- The ledger and the embedded store are not wrapped.
+
+## Cost
+
+Two hand-overs between threads for each call, and two more for each read of a rule. They were not measured.
+
+## What is left
+
+The limit is for one call. An event function or an indexer that takes just under it on every row still slows the others that share its threads.
+A row on which a sweep hangs holds up that sweep, though no other application's. A stuck thread stays until the node restarts.

@@ -1,0 +1,136 @@
+package io.tidemark.server.app;
+
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.VersionNotYetKnown;
+import io.tidemark.store.engine.EngineException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stands between the node's threads and one function of an application. Whatever that does, the
+ * thread comes back within the time limit, with a result or a {@link RuntimeException}.
+ *
+ * <p>A function that has overrun is refused for a while, so that it cannot take the limit from a
+ * shared thread for row after row. Thread-safe. See journal/application-guard.md.
+ */
+public final class Guard {
+  static final Duration SUSPENSION = Duration.ofSeconds(30);
+
+  /** Java cannot end a thread, so a function that keeps this many gets no more. */
+  static final int MOST_STUCK = 4;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Guard.class);
+  private static final Duration NAMED_FOR = Duration.ofMinutes(1);
+
+  private final String name;
+  private final Duration limit;
+  private final LongSupplier nanoClock;
+  private final List<GuardedRun<?>> overdue = new ArrayList<>();
+  private long suspendedUntilNanos;
+  private long namedUntilNanos;
+  private long quietUntilNanos;
+  private String lastFault = "";
+
+  /** Messages begin with the {@code name}, such as "application shop: its record indexer". */
+  Guard(String name, Duration limit, LongSupplier nanoClock) {
+    this.name = name;
+    this.limit = limit;
+    this.nanoClock = nanoClock;
+    suspendedUntilNanos = nanoClock.getAsLong();
+    namedUntilNanos = suspendedUntilNanos;
+    quietUntilNanos = suspendedUntilNanos;
+  }
+
+  /** Runs the code on another thread, with {@code loader} as its context class loader. */
+  <T extends @Nullable Object> T call(ClassLoader loader, Function<GuardedRun<?>, T> code) {
+    if (isSuspended()) {
+      throw failure("is not run for now, as it has overrun its time limit");
+    }
+    var run = new GuardedRun<T>(loader, code);
+    try {
+      return run.await(limit);
+    } catch (TimeoutException e) {
+      suspend(run);
+      throw report("overran its time limit of " + limit.toMillis() + " ms", e);
+    } catch (ExecutionException e) {
+      Throwable thrown = e.getCause() == null ? e : e.getCause();
+      if (thrown instanceof VersionNotYetKnown) {
+        throw new VersionNotYetKnown();
+      }
+      if (thrown instanceof RuntimeException answer && isNoFault(answer)) {
+        throw answer;
+      }
+      TidemarkException failure = report("threw " + thrown.getClass().getName(), thrown);
+      throw thrown instanceof RuntimeException unchecked ? unchecked : failure;
+    }
+  }
+
+  /** What has lately gone wrong. It quotes no row, since every caller may see a node's status. */
+  synchronized Optional<String> fault() {
+    if (stuck() > 0) {
+      return Optional.of(name + " has not returned");
+    }
+    return nanoClock.getAsLong() - namedUntilNanos < 0
+        ? Optional.of(name + " " + lastFault)
+        : Optional.empty();
+  }
+
+  /** Whether a function has only passed on that this node cannot read the state just now. */
+  public static boolean isPassing(RuntimeException thrown) {
+    return thrown instanceof EngineException
+        || (thrown instanceof TidemarkException error && error.code().retryable());
+  }
+
+  /** A read rule may refuse by throwing. */
+  private static boolean isNoFault(RuntimeException thrown) {
+    return isPassing(thrown)
+        || (thrown instanceof TidemarkException error && error.code() == ErrorCode.FORBIDDEN);
+  }
+
+  private synchronized boolean isSuspended() {
+    return nanoClock.getAsLong() - suspendedUntilNanos < 0 || stuck() >= MOST_STUCK;
+  }
+
+  private synchronized void suspend(GuardedRun<?> run) {
+    overdue.add(run);
+    suspendedUntilNanos = nanoClock.getAsLong() + SUSPENSION.toNanos();
+  }
+
+  private int stuck() {
+    overdue.removeIf(GuardedRun::hasEnded);
+    return overdue.size();
+  }
+
+  private TidemarkException report(String fault, Throwable cause) {
+    if (note(fault)) {
+      LOG.warn("In {} {}", name, fault, cause);
+    }
+    return failure(fault).withCause(cause);
+  }
+
+  /** Returns whether it is time for another line in the log. */
+  private synchronized boolean note(String fault) {
+    long nowNanos = nanoClock.getAsLong();
+    lastFault = fault;
+    namedUntilNanos = nowNanos + NAMED_FOR.toNanos();
+    if (nowNanos - quietUntilNanos < 0) {
+      return false;
+    }
+    quietUntilNanos = namedUntilNanos;
+    return true;
+  }
+
+  private TidemarkException failure(String fault) {
+    return new TidemarkException(ErrorCode.PROCEDURE_FAILED, name + " " + fault);
+  }
+}

@@ -1,0 +1,78 @@
+package io.tidemark.server.app;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tidemark.api.TidemarkException;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class GuardTest {
+  private static final ClassLoader LOADER = ClassLoader.getSystemClassLoader();
+
+  private final AtomicLong nanos = new AtomicLong();
+  private final Guard strict = new Guard("f", Duration.ofMillis(100), nanos::get);
+  private final Guard patient = new Guard("f", Duration.ofMinutes(1), nanos::get);
+  private final CompletableFuture<Boolean> release = new CompletableFuture<>();
+
+  @AfterEach
+  void freeTheThreads() {
+    release.complete(true);
+  }
+
+  @Test
+  void aFunctionIsTriedAgainAfterItsSuspensionUntilItKeepsTooManyThreads() {
+    for (int stuck = 0; stuck <= Guard.MOST_STUCK; stuck++) {
+      assertThatThrownBy(() -> strict.call(LOADER, _ -> release.join()))
+          .hasMessageContaining(stuck < Guard.MOST_STUCK ? "overran" : "not run for now");
+      nanos.addAndGet(Guard.SUSPENSION.toNanos());
+    }
+  }
+
+  @Test
+  void readsAreMadeByTheCallersThread() {
+    Thread reader = patient.call(LOADER, run -> run.onNodesThread(Thread::currentThread));
+
+    assertThat(reader).isSameAs(Thread.currentThread());
+  }
+
+  @Test
+  void aRunThatWasGivenUpCanReadNoMore() {
+    var late = new CompletableFuture<Throwable>();
+    assertThatThrownBy(
+            () ->
+                strict.call(
+                    LOADER,
+                    run ->
+                        release.join()
+                            && late.complete(catchThrowable(() -> run.onNodesThread(() -> 1)))))
+        .hasMessageContaining("overran");
+
+    release.complete(true);
+
+    assertThat(late.join()).isInstanceOf(CancellationException.class);
+  }
+
+  @Test
+  void whatTheStoreThrowsIsPassedOnAndBlamesNobody() {
+    var passing = TidemarkException.unavailable("the state is being replaced");
+
+    assertThatThrownBy(
+            () ->
+                patient.call(
+                    LOADER,
+                    run ->
+                        run.onNodesThread(
+                            () -> {
+                              throw passing;
+                            })))
+        .isSameAs(passing);
+
+    assertThat(patient.fault()).isEmpty();
+  }
+}
