@@ -21,8 +21,15 @@ final class EventTypes {
       List.of(
           EventType.of(Paid.TYPE, Tables.PAYMENTS, EventTypes::paid),
           EventType.of(Netted.TYPE, Tables.NETTINGS, EventTypes::netted),
-          EventType.of(Held.TYPE, Tables.HOLDS, EventTypes::held)
+          EventType.of(
+                  Held.TYPE, Tables.HOLDS, row -> held(Hold.decode(row.key(), row.value()), row))
               .shownBy(Access.EITHER_BANK, EventTypes::banksOfOpenHold),
+          // Under release 0.3.0, any member could write a plain table of that name.
+          EventType.of(
+                  Held.TYPE,
+                  Tables.PASSING_HOLDS,
+                  row -> held(PassingHold.decode(row.value()), row))
+              .shownBy(Access.EITHER_BANK, row -> row.appended() ? row.key() : null),
           EventType.of(HoldEnded.TYPE, Tables.ENDED_HOLDS, EventTypes::holdEnded),
           EventType.of(Funded.TYPE, Tables.FUNDINGS, EventTypes::funded),
           EventType.of(Limited.TYPE, Tables.CREDIT, EventTypes::limited),
@@ -74,8 +81,7 @@ final class EventTypes {
     return Keys.payments(Keys.bankOf(hold.from()), Keys.bankOf(hold.to()));
   }
 
-  private static Held held(RowChange row) {
-    Hold hold = Hold.decode(row.key(), row.value());
+  private static Held held(Hold hold, RowChange row) {
     return new Held(
         hold.hold(),
         hold.from(),

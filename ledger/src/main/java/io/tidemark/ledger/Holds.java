@@ -179,6 +179,9 @@ final class Holds {
       Settlement.addAvailable(tx, hold.from(), hold.currency(), returned);
     }
     Bytes key = Bytes.utf8(hold.hold());
+    if (tx.hasWritten(Tables.HOLDS, key)) {
+      PassingHold.append(tx, hold);
+    }
     tx.delete(Tables.HOLDS, key);
     tx.remember(Tables.HOLDS, key);
     EndedHold.append(tx, hold, how, returned);

@@ -55,6 +55,12 @@ public final class Tables {
   public static final Table ENDED_HOLDS =
       Table.of("l.he", Layout.RECORD).readableBy(Access.EITHER_BANK);
 
+  /**
+   * Each {@link Hold} that one transaction wrote and ended, under {@code PAYER_BANK/PAYEE_BANK/}.
+   */
+  public static final Table PASSING_HOLDS =
+      Table.of("l.ho-passing", Layout.RECORD).readableBy(Access.EITHER_BANK);
+
   /** {@code PAYER_BANK/NAME} to a {@link Hold} that lapsed within the last day. */
   public static final Table LAPSED_HOLDS = granted("l.hl", Layout.SMALL);
 
@@ -104,6 +110,7 @@ public final class Tables {
           entry(HOLDS, Hold::decode),
           entry(LAPSED_HOLDS, Hold::decode),
           entry(ENDED_HOLDS, EndedHold::decode),
+          entry(PASSING_HOLDS, (key, value) -> PassingHold.decode(value)),
           entry(LAST_CYCLE, (key, value) -> word(value)),
           entry(PAYMENTS, Payment::decode),
           entry(NETTINGS, NettingShare::decode),

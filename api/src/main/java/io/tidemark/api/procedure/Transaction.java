@@ -87,6 +87,11 @@ public interface Transaction extends Reader {
 
   void delete(Table table, Bytes key);
 
+  /** Whether this transaction has written the key. Only its last write makes an event. */
+  default boolean hasWritten(Table table, Bytes key) {
+    return false;
+  }
+
   /**
    * Adds a row to a {@linkplain Table.Layout#RECORD record table}. It reads nothing, so appends
    * never conflict. The row gets its {@link RecordKey} when the transaction gets its ID, and so the

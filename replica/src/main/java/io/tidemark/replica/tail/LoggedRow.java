@@ -2,6 +2,7 @@ package io.tidemark.replica.tail;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.RowChange;
+import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.batch.BatchReader;
 import java.nio.ByteBuffer;
@@ -21,6 +22,7 @@ public final class LoggedRow {
   private final String table;
   private final Bytes key;
   private final boolean deleted;
+  private final boolean appended;
   private final byte[] valueArray;
   private final int valueOffset;
   private final int valueLength;
@@ -32,6 +34,7 @@ public final class LoggedRow {
     this.table = table;
     byte[] stored = batch.keyArray();
     key = Bytes.wrap(Arrays.copyOfRange(stored, Space.prefixLength(stored, 0), batch.keyLength()));
+    appended = Family.ofKey(stored) == Family.RECORD;
     deleted = batch.isDelete();
     valueArray = batch.valueArray();
     valueOffset = batch.valueOffset();
@@ -75,6 +78,6 @@ public final class LoggedRow {
 
   RowChange asChange() {
     byte[] value = Arrays.copyOfRange(valueArray, valueOffset, valueOffset + valueLength);
-    return new RowChange(key, Bytes.wrap(value), deleted, transaction.millis());
+    return new RowChange(key, Bytes.wrap(value), deleted, transaction.millis(), appended);
   }
 }

@@ -144,6 +144,11 @@ final class ReadWriteSet implements StoredReader {
     point.requireWithinBounds();
   }
 
+  boolean hasWritten(StoredKey key) {
+    KeyAccess access = known(key);
+    return access != null && access.isWrite();
+  }
+
   void release(Savepoint point) {
     point.keepWrites();
     savepoint = point.outer;

@@ -391,6 +391,17 @@ final class TransactionContext implements StoredTransaction {
   }
 
   @Override
+  public boolean hasWritten(Table table, Bytes key) {
+    try {
+      boolean written = readWriteSet.hasWritten(enter(table).key(key));
+      insideOperation = false;
+      return written;
+    } catch (RuntimeException e) {
+      throw failed(e);
+    }
+  }
+
+  @Override
   public void append(Table table, Bytes owner, Bytes value) {
     appendRow(table, owner, value, KeyAccess.UNDATED);
   }

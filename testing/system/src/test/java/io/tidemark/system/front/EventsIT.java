@@ -146,6 +146,25 @@ class EventsIT {
     }
   }
 
+  @Test
+  void aHoldThatABatchPlacesAndEndsIsHeardOf(Rig rig) throws Exception {
+    try (var admin = connect(rig, rig.admin());
+        var bay = connect(rig, rig.member("bay"));
+        var fig = connect(rig, rig.member("fig"))) {
+      TxId start = open(admin, "bay/a", "fig/a");
+      var hold = new Hold("bay/h", "bay/a", "fig/a", 100, "EUR", null, "m");
+      var capture = new Batch.Call(Ledger.CAPTURE, new Capture("bay/h", 30L, true, null));
+      call(bay, Ledger.BATCH, new Batch(List.of(new Batch.Call(Ledger.HOLD, hold), capture)));
+      call(bay, Ledger.TRANSFER, new Transfer("bay/a", "fig/a", 1, "EUR", "last"));
+
+      try (Events events = fig.events(Ledger.NAME, start.toString())) {
+        assertThat(take(events, 3))
+            .map(event -> describe(LedgerEvent.parse(event.type(), event.json())))
+            .startsWith("bay/a paid 30: m", "100 held", "CAPTURED 70");
+      }
+    }
+  }
+
   private static String describe(LedgerEvent event) {
     assertThat(System.currentTimeMillis() - event.atMs()).isBetween(-180_000L, 180_000L);
     return switch (event) {
