@@ -27,7 +27,7 @@ upgrade, and 0.2.0 has no procedure by which to declare beforehand.
 | **A plain row, which 0.2.0 can write, counts as the declaration** | Chosen. Only an administrator can put a key that has no owner. One who misses the step sees refusals on the first upgraded node, and can put the row then |
 
 **Padded IDs** are found by a walk over the old keys, which tries one more blank only while some key begins that way. An earlier try was
-[dropped](bugs/trimmed-resend-of-a-padded-id.md) because its reads would have lasted for good. They now end with the declaration.
+[dropped](bugs/trimmed-resend-of-a-padded-id.md) because its reads would have lasted for good. They ended with the declaration in 0.3.0, and [last again](bugs/earlier-spelling-pays-twice.md) since 0.4.0.
 
 **Holds** get the decline `hold_exists`, as any name does that may still be in use. That ends by itself with the first generation of remembered keys, since no name is promised for longer.
 

@@ -59,3 +59,10 @@ The cost to a cluster's throughput was not measured.
 - A write of the last 100 ms may have only an unsigned head. Its client is refused, but the cluster serves the others.
 - The holder's write comes back by itself only if a head arrives before the first election. A running Java client dials again within a second, which is in time. A command that is run later finds a fork.
 - A node compares one old head at a time with its log on disk, for all identities together. One that finds no turn within 2 s is [refused for now](bugs/unread-head-is-passed.md).
+
+## Looked at again for 0.4.0
+
+A fork within one election cannot be seen once the log there is trimmed. Keeping every entry's hash would take about 1.4 GB a day at 2,000 entries a
+second, for ever, and refusing such heads would shut out each client that was away for long.
+`ReissuedIdsTest.aForkWithinATermIsSeenThoughTheLogIsTrimmed` is the known issue. An unsigned head cannot be allowed to stop the cluster, since any
+bank could make one up. Its own client does notice the loss, and one that needs more awaits `signedHeadAsync`.

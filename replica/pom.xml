@@ -26,5 +26,10 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-store</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-known-issue</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

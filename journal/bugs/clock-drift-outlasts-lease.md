@@ -33,7 +33,9 @@ alike. Either it never answers without first hearing from a majority, or it is w
 every current read and every Pending ID wait for a round trip between regions, which is what a linearizable read already
 offers. Nor can the others wait for its consent, or a dead leader could never be replaced.
 
-The wall clock counts only where the monotonic one runs at under a quarter of its rate. A smaller drift that begins with the cut still goes unseen.
+Since 0.4.0 a lease ends by whichever of the two clocks has counted more since its start. Before, the wall clock counted only where the monotonic one ran at under a quarter of its rate.
+A first try took the start to be one full lease before the end. That charged a lease which drift had already shortened twice, and a leader at 0.4 of the true rate never had one.
+`theLeaseOfALeaderWhoseClockTurnsSlowWithTheCutEndsInTimeToo` holds the fix, and `andIfItsWallClockTurnsSlowWithIt` is the known issue.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # In a cluster that grew from one node, that node on an old disk confirmed itself and committed alone
 
-Kind: loss. State: fixed, but for an assumption.
+Kind: loss. State: open where no head is in reach.
 
 **Since 0.3.0.** A client's head stops the image, by the rule of [floors](../floors.md). That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). See `GrownClusterTest.aClientsHeadStopsAnImageOfTheWholeFirstMachine`. The rest of this page describes 0.2.0.
 

@@ -1,6 +1,6 @@
 # If a majority reboots onto old copies of its disks, the cluster serves on without its last commits
 
-Kind: loss. State: fixed, but for an assumption.
+Kind: loss. State: open where no head is in reach.
 
 **Since 0.3.0.** A client is outside too. Its head becomes one of the nodes' [floors](../floors.md), and stops the cluster. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). See `LostDisksTest.aClientsHeadStopsAClusterThatRebootsOntoOldImagesOfAllItsMachines` and `ReissuedIdsTest`. The rest of this page describes 0.2.0.
 
@@ -30,3 +30,13 @@ outage can last as long. So any rule that waits in the first case waits after ev
 
 **Wrong guesses.** This was twice closed as impossible, by the argument above, which holds neither for copies of files nor for images of the data volume alone. The inode's number or change time
 would tell a copy too, but some file systems renumber at a mount, and a recursive `chown` moves the latter.
+
+## Looked at again for 0.4.0
+
+`ReissuedIdsTest.aClusterOnOldImagesWaitsThoughNobodyShowsAHead` is the known issue.
+
+**Failed try.** A roll call was made to end in a term that is up to 300 higher, at random, so that at least the lost IDs would seldom be issued again.
+In the simulator's story the ID was then not reissued. But four sets of random seeds and one of `RestoreTest` failed, with a final status that could
+no longer be had, or with no progress. Those were not traced. The jump saves no commit and only lowers a chance, and it undermines the margin of 1,000
+terms by which a recovery passes unseen ones. A jump by the wall clock would compete with the terms that order restores and recoveries, and was not
+run.

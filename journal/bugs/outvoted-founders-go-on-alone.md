@@ -1,6 +1,6 @@
 # In a cluster that grew from three voters to five, old images of two machines formed a cluster of their own
 
-Kind: loss. State: fixed, but for an assumption.
+Kind: loss. State: open where no head is in reach.
 
 **Since 0.3.0.** A head that a newcomer signed becomes one of the founders' [floors](../floors.md), and their roll call awaits that newcomer. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). See `OutvotedFoundersTest.theyWaitForTheNewcomersWhoseHeadsClientsShow`. The rest of this page describes 0.2.0.
 
@@ -25,3 +25,9 @@ That must serve. `andIfNothingNamesANewcomer` is the known issue.
 Newcomers that the images list as [non-voters](old-images-list-newcomers-as-non-voters.md) or as [former members](old-images-list-newcomers-as-former-members.md) have pages of their own.
 
 **Ruled out.** Awaiting every configured name. A removed node that is left in `node.toml` would then stop the cluster at its next power cut.
+
+## Looked at again for 0.4.0
+
+Having every old voter record a growth before it takes effect would save the founder that was down. But then no cluster could add a voter while one is
+dead, which is when it must, and images of all founders would still pass. It was not built. `OutvotedFoundersTest.andIfNothingNamesANewcomer` is the
+known issue again.

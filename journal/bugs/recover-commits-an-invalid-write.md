@@ -1,6 +1,6 @@
 # `recover` commits a write that had been called Invalid, if only its old leader's disk is left
 
-Kind: wrong answer. State: fixed, but for an assumption.
+Kind: wrong answer. State: open where no head is in reach.
 
 **Since 0.3.0.** A head of the later term tells the two runs apart, so `recover` drops the entries that one of its [floors](../floors.md) refutes. With no head it keeps them, and lists them as in doubt; that case is an [assumption](../../docs/known-issues.md#assumptions). `LossyRecoverTest` asserts both.
 
@@ -25,3 +25,8 @@ majority of disks.
 **What was done.** In that case the answer of `recover` says that the last Invalid writes may return.
 
 **Test.** `LossyRecoverTest.anInvalidWriteStaysGoneThoughTheDiskThatIsLeftHoldsIt`, marked as a known issue.
+
+## Looked at again for 0.4.0
+
+Answering "in doubt" for the kept entries would change the word and leave their rows in force. Letting the operator drop them moves the same guess to
+somebody who knows no more. `LossyRecoverTest.andAlsoIfNoHeadShowsThat` is the known issue.

@@ -32,4 +32,5 @@ An odd number needs no mark, since its majority does not shrink. A new leader cl
 With the roll call's half of the rule taken out, the sweep and the former known issue both fail. The stall of the earlier try does not return, as the stricter count applies only while a mark stands: the random seeds of the check all pass.
 
 **Cost.** One more entry and round trip for such a removal. A leader that has just been cut off can no longer remove the other of two voters during what is left of its lease. The older tests had used that to hide a removal, and now cut the link after the mark.
-A cluster that still has a node of 0.2.0 removes voters in one step, as that release cannot read the mark.
+A cluster that still has a node of 0.2.0 cannot store the mark. Under 0.3.0 it removed voters in one step, and since 0.4.0 a leader refuses that:
+`ShrunkClusterTest.aClusterThatCannotMarkALeavingVoterKeepsItsMajorityUntilItIsUpgraded`.

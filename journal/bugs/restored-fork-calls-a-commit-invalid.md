@@ -30,3 +30,8 @@ It now also remembers each head that a later term's has replaced, up to 64 in al
 
 **Test.** Two in `CarryingHeadsTest`, on the restore of a fork and on a commit of an earlier term, were seen to fail without the fix. They use scripted nodes.
 For the second, `RestoredHeadsIT` forks a real node and restores it once for each way, `LostIdsTest` has the rule, and the simulator's disasters now restore a side of a fork too.
+
+## Looked at again for 0.4.0
+
+With no word of the fork, the backup has the bytes of a sound cluster's, so `LostIdsTest.soIsACommitOfAForkThatNobodyHadNoticed` is a known issue
+whose twin demands the opposite answer. A try at keeping the two sides from sharing IDs [failed](old-disks-on-a-majority.md).

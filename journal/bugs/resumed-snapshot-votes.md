@@ -1,6 +1,6 @@
 # A node resumed from a snapshot of its running machine voted with the snapshot's old disk
 
-Kind: loss. State: fixed, but for an assumption.
+Kind: loss. State: open where no head is in reach.
 
 **Since 0.3.0.** Clients show their heads, which nodes keep as [floors](../floors.md). A head that comes within 2 s keeps the pair from electing, and the write returns with its holder. A later one stops the cluster. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). `ResumedSnapshotTest` and `MovedMemberTest.aClientsHeadKeepsAResumedSnapshotFromElectingThoughNoPeerHasHeardFromIt` assert both. The rest of this page describes 0.2.0.
 
@@ -54,3 +54,9 @@ Code for the last could not have been run against the device, and would do nothi
 `norIfNoneHas` is the open case, marked as a known issue, and `butIfItWasNeverSetBackTheyMustElect` is its twin. They restore the disk and the witness, and start a new process.
 
 **Cost.** One number for each member in those messages.
+
+## Looked at again for 0.4.0
+
+Keeping on disk what peers held was weighed and not built. A peer's head already goes into the vote file once a node has lacked it for a second, so it
+would add only a restart within that second, and nothing for a peer that was down or cut off. For that peer the two runs above are still the same.
+`ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach` is the known issue.

@@ -24,6 +24,7 @@ import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.type.MapType;
 import java.io.IOException;
 import java.lang.reflect.Array;
+import java.math.BigDecimal;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -55,6 +56,9 @@ final class StrictBinding extends BeanDeserializerModifier {
     Class<?> type = bean.getBeanClass();
     if (type == byte.class || type == Byte.class) {
       return new SignedByte(usual);
+    }
+    if (type == Number.class) {
+      return new Unrounded(usual);
     }
     if (FRACTIONS.contains(type)) {
       return new Finite(usual);
@@ -140,6 +144,33 @@ final class StrictBinding extends BeanDeserializerModifier {
         throw JsonMappingException.from(parser, BYTE_RANGE);
       }
       return super.deserialize(parser, context);
+    }
+  }
+
+  /** A fraction of no declared type is a {@code Double}, unless that would change its digits. */
+  private static final class Unrounded extends DelegatingDeserializer {
+    private static final long serialVersionUID = 1L;
+
+    Unrounded(JsonDeserializer<?> usual) {
+      super(usual);
+    }
+
+    @Override
+    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> usual) {
+      return new Unrounded(usual);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      Object usual = super.deserialize(parser, context);
+      if (!(usual instanceof Double rounded) || rounded.toString().equals(parser.getText())) {
+        return usual;
+      }
+      var exact = new BigDecimal(parser.getText());
+      return Double.isFinite(rounded) && BigDecimal.valueOf(rounded).compareTo(exact) == 0
+          ? usual
+          : exact;
     }
   }
 

@@ -112,6 +112,16 @@ class JsonTest {
     assertThat(Json.read(Bytes.utf8(json), Prices.class)).isNotNull();
   }
 
+  record Untyped(Object any, Number number) {}
+
+  @Test
+  void aFractionOfNoDeclaredTypeIsNeverRounded() {
+    var exact = new BigDecimal("12345678901234567.89");
+
+    assertThat(read("{'any':[0.10,{'a':%s}],'number':%s}".formatted(exact, exact), Untyped.class))
+        .isEqualTo(new Untyped(List.of(0.1, Map.of("a", exact)), exact));
+  }
+
   static final class Bean {
     public long amount;
     public String note;

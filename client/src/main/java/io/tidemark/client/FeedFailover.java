@@ -68,10 +68,10 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
   <T> List<T> poll(Duration timeout, Function<P, Stream<T>> parts) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(timeout);
     C before = position;
-    List<T> found = new ArrayList<>();
+    List<T> found = List.of();
     try {
       do {
-        read(deadlineNanos).forEach(page -> parts.apply(page).forEach(found::add));
+        found = decode(read(deadlineNanos), parts);
       } while (found.isEmpty() && deadlineNanos - System.nanoTime() > 0);
     } catch (TidemarkException e) {
       // The caller may need nothing beyond the new position. If it does, the next poll says this.
@@ -91,6 +91,19 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
     source = null;
   }
 
+  /** Moves on only if all pages can be decoded. Otherwise the next poll asks for them again. */
+  private <T> List<T> decode(List<P> pages, Function<P, Stream<T>> parts) {
+    List<T> found = new ArrayList<>();
+    try {
+      pages.forEach(page -> parts.apply(page).forEach(found::add));
+    } catch (RuntimeException | Error e) {
+      close();
+      throw e;
+    }
+    pages.forEach(page -> accept(positionOf.apply(page)));
+    return found;
+  }
+
   private List<P> read(long deadlineNanos) throws InterruptedException {
     if (dispatcher.isClosed()) {
       throw TidemarkException.unavailable("the client is closed");
@@ -99,9 +112,7 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
       stream = open(deadlineNanos);
     }
     try {
-      List<P> pages = stream == null ? List.of() : stream.take(deadlineNanos - System.nanoTime());
-      pages.forEach(page -> accept(positionOf.apply(page)));
-      return pages;
+      return stream == null ? List.of() : stream.take(deadlineNanos - System.nanoTime());
     } catch (TidemarkException error) {
       failed(error);
       return List.of();

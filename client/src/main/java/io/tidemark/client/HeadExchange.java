@@ -33,6 +33,7 @@ final class HeadExchange {
   private @Nullable HistoryId history;
   private List<HistoryId> ancestors = List.of();
 
+  private long incarnation;
   private long number;
   private List<CarriedHead> shown = List.of();
   private Optional<Epoch> shownIn = Optional.empty();
@@ -56,6 +57,7 @@ final class HeadExchange {
     if (!welcome.getHistory().isEmpty()) {
       history = new HistoryId(welcome.getHistory());
       ancestors = welcome.getAncestorsList().stream().map(HistoryId::new).toList();
+      incarnation = welcome.getIncarnation();
       keeper.requireRelated(history, ancestors);
     }
   }
@@ -164,7 +166,7 @@ final class HeadExchange {
     confirmedIn = epoch;
     keeper.drop(among(answer.getRevokedList()));
     if (shownIn.equals(keeper.kept().epoch())) {
-      keeper.follow(epoch, ancestors, among(answer.getGivenUpList()));
+      keeper.follow(epoch, ancestors, incarnation, among(answer.getGivenUpList()));
     } else if (!keeper.kept().isInUse(epoch)) {
       // Another node has led the client elsewhere since, so this answer is out of date.
       keeper.requireRelated(epoch.history(), ancestors);

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -16,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One client's {@link KeptHeads}, which all of its links show and add to. Belongs to the loop. */
@@ -60,15 +62,20 @@ final class HeadKeeper {
     }
   }
 
-  /** The heads that concern a node. One that has no history yet is shown those in use. */
+  /**
+   * The heads that concern a node. One that has no history yet is shown those in use, and a client
+   * that comes from another history shows those of all its ancestors.
+   */
   List<CarriedHead> toShow(@Nullable HistoryId history, List<HistoryId> ancestors) {
     KeptHeads kept = kept();
     List<CarriedHead> heads = new ArrayList<>(history == null ? List.of() : kept.of(history));
-    kept.epoch()
-        .map(Epoch::history)
-        .filter(inUse -> history == null || ancestors.contains(inUse))
-        .ifPresent(inUse -> heads.addAll(kept.of(inUse)));
-    return heads;
+    HistoryId inUse = kept.epoch().map(Epoch::history).orElse(null);
+    if (inUse != null && !inUse.equals(history)) {
+      for (HistoryId other : history == null ? List.of(inUse) : Lists.reverse(ancestors)) {
+        heads.addAll(kept.of(other));
+      }
+    }
+    return heads.subList(0, Math.min(heads.size(), CarriedHead.MAX_SHOWN));
   }
 
   /** Adds a signed head, unless it is of an epoch that the client is not in. */
@@ -99,9 +106,11 @@ final class HeadKeeper {
    * a break. What a restore gave up is kept under its own history, as the restore may be a
    * rehearsal.
    */
-  void follow(Epoch epoch, List<HistoryId> ancestors, List<CarriedHead> givenUp) {
+  void follow(Epoch epoch, List<HistoryId> ancestors, long incarnation, List<CarriedHead> givenUp) {
     Optional<Head> lost =
-        givenUp.stream().map(CarriedHead::head).max(Comparator.comparing(Head::id));
+        Stream.concat(givenUp.stream(), leftBehind(epoch.history(), ancestors, incarnation))
+            .map(CarriedHead::head)
+            .max(Comparator.comparing(Head::id));
     Epoch from = lost.map(Head::epoch).or(kept()::epoch).orElse(epoch);
     drop(givenUp.stream().filter(kept().of(epoch.history())::contains).toList());
     List<Head> setAside = givenUp.stream().map(CarriedHead::head).toList();
@@ -109,6 +118,24 @@ final class HeadKeeper {
     if (!from.equals(epoch)) {
       tell(new HistoryBreak(from, epoch, lost.map(Head::id)));
     }
+  }
+
+  /**
+   * The heads in use, if a later restore has passed their whole history by. No node can judge
+   * those. A return to an older history, as from a rehearsal, leaves nothing behind.
+   *
+   * @param incarnation that of the new history, which is also its first term
+   */
+  private Stream<CarriedHead> leftBehind(
+      HistoryId next, List<HistoryId> ancestors, long incarnation) {
+    KeptHeads kept = kept();
+    return kept
+        .epoch()
+        .map(Epoch::history)
+        .filter(inUse -> !inUse.equals(next) && !ancestors.contains(inUse))
+        .stream()
+        .flatMap(inUse -> kept.of(inUse).stream())
+        .filter(each -> !kept.pins(next) || each.head().id().term() < incarnation);
   }
 
   static void warn(HistoryBreak news) {

@@ -168,6 +168,21 @@ class CarryingHeadsTest extends ClientFixture {
   }
 
   @Test
+  void aSecondRestoreNamesWhatItLostOfTheFirstAndIsShownItsParentsHeads() throws Exception {
+    visit(n1, KEPT, REHEARSAL, PRODUCTION);
+    pass(n1, REHEARSAL);
+    commit(n1, "90.25", head(REHEARSAL, "90.25"));
+
+    Epoch second = epoch(3);
+    visit(n2, client.heads(), second, PRODUCTION);
+
+    assertThat(pass(n2, second, 0)).containsExactly(head(PRODUCTION, "3.24"));
+    commit(n2, "95.22", head(second, "95.22"));
+    assertThat(breaks)
+        .endsWith(new HistoryBreak(REHEARSAL, second, Optional.of(TxId.parse("90.25"))));
+  }
+
+  @Test
   void aClientWhoseFirstContactWasARehearsalAcceptsProduction() throws Exception {
     visit(n1, KeptHeads.NONE, REHEARSAL, PRODUCTION);
     pass(n1, REHEARSAL);

@@ -12,8 +12,11 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.FeedPage;
+import io.tidemark.wire.v1.FeedTransaction;
+import io.tidemark.wire.v1.Version;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** A node that has just installed a checkpoint lacks a position that the others still have. */
@@ -33,6 +36,30 @@ class FeedTest extends ClientFixture {
         assertThat(feed.poll(Duration.ofMillis(10))).isEmpty();
       }
       assertThat(feed.position()).isEqualTo(LATER);
+    }
+  }
+
+  @Test
+  void aPageThatCannotBeDecodedIsNotPassedOver() throws InterruptedException {
+    var txid = new AtomicReference<>(Version.newBuilder().setTerm(-1).build());
+    for (var node : List.of(n1, n2, n3)) {
+      node.feed =
+          pages ->
+              pages.onNext(
+                  FeedPage.newBuilder()
+                      .addTransactions(FeedTransaction.newBuilder().setTxid(txid.get()))
+                      .setThrough(Wire.version(LATER))
+                      .build());
+    }
+    connect(allNodes());
+
+    try (Feed feed = client.feed(START, List.of())) {
+      assertThatThrownBy(() -> feed.pollTransactions(Duration.ofMinutes(1)))
+          .hasMessageContaining("negative");
+      assertThat(feed.position()).isEqualTo(START);
+
+      txid.set(Wire.version(LATER));
+      assertThat(feed.pollTransactions(Duration.ofMinutes(1))).hasSize(1);
     }
   }
 

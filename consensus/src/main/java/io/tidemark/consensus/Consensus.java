@@ -370,6 +370,11 @@ public final class Consensus {
     return roles.current().leaseUntilNanos();
   }
 
+  /** The time from which that lease is counted. */
+  public long leaseSinceNanos() {
+    return roles.current().leaseSinceNanos();
+  }
+
   /** The watermark that a leader has announced, which this node's log may not have reached. */
   public long announcedSeqno() {
     return roles.current() instanceof Follower follower ? follower.leaderCommitted() : 0;

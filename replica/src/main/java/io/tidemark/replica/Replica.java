@@ -307,7 +307,7 @@ public final class Replica {
         log.terms(),
         applier.newest(),
         partial ? Long.MIN_VALUE : leaseEndNanos,
-        wallLease.endOf(leaseEndNanos, nowNanos),
+        wallLease.endOf(consensus.leaseSinceNanos(), leaseEndNanos, nowNanos),
         consensus.ancestry(),
         consensus.head(),
         consensus.headAt(applier.committed()),

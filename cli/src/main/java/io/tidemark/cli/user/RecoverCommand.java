@@ -49,9 +49,16 @@ public final class RecoverCommand extends ClientCommand {
     List<String> asked = withAddresses();
     asked.forEach(admin::status);
     Set<String> revoked = revokedFromTheFolder();
+    boolean didNothing = true;
     for (String node : asked) {
       String message = admin.recover(node, nodes, revoked, lost);
       print(new Vouched(node, message), () -> node + ": " + message);
+      didNothing &= message.endsWith("nothing was done");
+    }
+    // On a cluster that serves that is a success, so that the command can be repeated.
+    if (didNothing && asked.stream().noneMatch(node -> admin.status(node).getHasLease())) {
+      throw new IllegalStateException(
+          "nothing was done, and none of these nodes serves; 'tidemark status' says why");
     }
     return Exit.OK;
   }

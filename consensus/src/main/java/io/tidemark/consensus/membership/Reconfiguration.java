@@ -142,8 +142,12 @@ public final class Reconfiguration {
   /** A change that makes the majority smaller begins with a mark, which the old majority holds. */
   private Membership firstStepTo(Membership next) {
     Membership present = log.membership();
-    if (next.quorum() >= present.quorum() || present.protocol() < Membership.HEADS_PROTOCOL) {
+    if (next.quorum() >= present.quorum()) {
       return next;
+    }
+    if (present.protocol() < Membership.HEADS_PROTOCOL) {
+      throw new IllegalArgumentException(
+          "an even number of voters cannot safely lose one while a node runs 0.2.0; finish the upgrade, or add a voter first");
     }
     afterLeaving = next;
     NodeId leaving =

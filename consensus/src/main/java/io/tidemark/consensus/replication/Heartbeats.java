@@ -76,6 +76,11 @@ public final class Heartbeats {
     return established() ? backedUntil : NEVER;
   }
 
+  /** When the last round was sent that a majority has acknowledged. */
+  public long leaseSince() {
+    return acknowledged;
+  }
+
   /** Whether the lease would be no shorter if only the present voters had ever been counted. */
   public boolean leaseRestsOnPresentVoters() {
     return followers.majority(sent, Progress::round) >= acknowledged

@@ -67,6 +67,7 @@ public final class Follower implements RaftRole {
   private int rank;
   private long leaderCommitted;
   private long bootEntry;
+  private long leaseSince = NEVER;
   private long leaseUntil = NEVER;
   private boolean ackDue;
   private boolean decisive = true;
@@ -185,7 +186,11 @@ public final class Follower implements RaftRole {
     decisive = grant.decisive();
     // A boot that resumed from the witness may be echoed a stamp of its previous process.
     if (grant.leaseNanos() > 0 && grant.stamp() >= state.startedAt() && grant.stamp() <= now) {
-      leaseUntil = Math.max(leaseUntil, grant.stamp() + Timing.discount(grant.leaseNanos()));
+      long until = grant.stamp() + Timing.discount(grant.leaseNanos());
+      if (until > leaseUntil) {
+        leaseSince = grant.stamp();
+        leaseUntil = until;
+      }
     }
     long hash = log.hashAt(grant.hashSeqno()).orElse(grant.hash());
     if (grant.hashSeqno() > 0) {
@@ -297,6 +302,11 @@ public final class Follower implements RaftRole {
   @Override
   public long leaseUntilNanos() {
     return state.confirmed() && !state.floors().provesTermAfter(state.term()) ? leaseUntil : NEVER;
+  }
+
+  @Override
+  public long leaseSinceNanos() {
+    return leaseSince;
   }
 
   @Override

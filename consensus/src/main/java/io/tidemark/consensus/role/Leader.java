@@ -280,6 +280,11 @@ public final class Leader implements RaftRole {
   }
 
   @Override
+  public long leaseSinceNanos() {
+    return heartbeats.leaseSince();
+  }
+
+  @Override
   public boolean isSyncUrgent() {
     return followers.commitTrip() < timing.ackSlack();
   }

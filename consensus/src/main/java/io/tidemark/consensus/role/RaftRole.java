@@ -33,4 +33,8 @@ public sealed interface RaftRole permits Unattached, RollCall, Candidate, Leader
   default long leaseUntilNanos() {
     return NEVER;
   }
+
+  default long leaseSinceNanos() {
+    return NEVER;
+  }
 }

@@ -29,7 +29,7 @@ public final class PendingWrites {
   /**
    * Those whose notices a read gets, as {@link PooledWrites} chose them. The narrowest is first.
    */
-  private final List<OwnWrites> scopes;
+  private final Supplier<List<OwnWrites>> scopes;
 
   /** The newest write from before this start, which the node may not have got back yet. */
   private final TxId recalled;
@@ -56,6 +56,14 @@ public final class PendingWrites {
       return false;
     }
 
+    /** Whether all scopes but the first may be other programs'. */
+    default boolean isPool() {
+      return false;
+    }
+
+    /** The caller has the notice that names this ID, which may be the one of damage. */
+    default void acknowledged(TxId id) {}
+
     /** Has the scopes written to disk. */
     void changed();
 
@@ -71,7 +79,10 @@ public final class PendingWrites {
   public record Hold(TxId id, CompletableFuture<Void> saved, Runnable end) {}
 
   public PendingWrites(
-      Supplier<ReplicaStatus> replicaStatus, List<OwnWrites> scopes, TxId recalled, Keeper keeper) {
+      Supplier<ReplicaStatus> replicaStatus,
+      Supplier<List<OwnWrites>> scopes,
+      TxId recalled,
+      Keeper keeper) {
     this.replicaStatus = replicaStatus;
     this.scopes = scopes;
     this.recalled = recalled;
@@ -80,7 +91,7 @@ public final class PendingWrites {
 
   /** The caller is about to be told that this write is Pending. */
   public void add(TxId id) {
-    keeper.inScopesOfWrite(scopes, scope -> change(scope, own -> own.pending(id)));
+    keeper.inScopesOfWrite(scopes.get(), scope -> change(scope, own -> own.pending(id)));
   }
 
   /** If not, a write is answered only once it is final, so that no notice is ever owed for it. */
@@ -88,8 +99,13 @@ public final class PendingWrites {
     return keeper.canKeep();
   }
 
+  public boolean awaitsAcknowledgements() {
+    return keeper.awaitsAcknowledgement();
+  }
+
   /** The caller has the notice that names this ID. An ID that is not lost is ignored. */
   public void acknowledge(TxId id) {
+    keeper.acknowledged(id);
     ReplicaStatus now = replicaStatus.get();
     if (now.finalStatus(id) == TxStatus.INVALID || now.unanswerable(id) != null) {
       told(own -> own.noticeGiven(id));
@@ -121,9 +137,12 @@ public final class PendingWrites {
       return;
     }
     boolean isToldNow = heard && !keeper.awaitsAcknowledgement();
+    List<OwnWrites> all = scopes.get();
+    // Whoever names an ID from behind a pool is following its writes itself.
+    List<OwnWrites> owed = options.hasAfter() && keeper.isPool() ? all.subList(0, 1) : all;
     // One at a time for the identity, or two connections might each get one scope's notice.
-    synchronized (scopes.getLast()) {
-      requireNoLoss(version, options, isToldNow);
+    synchronized (all.getLast()) {
+      requireNoLoss(version, owed, isToldNow);
     }
     keeper.requireRemembered(isToldNow);
     if (version.compareTo(recalled) < 0) {
@@ -132,9 +151,7 @@ public final class PendingWrites {
     }
   }
 
-  private void requireNoLoss(TxId version, ReadOptions options, boolean heard) {
-    // Whoever names an ID from behind a pool is following its writes itself.
-    List<OwnWrites> owed = options.hasAfter() ? scopes.subList(0, 1) : scopes;
+  private void requireNoLoss(TxId version, List<OwnWrites> owed, boolean heard) {
     List<TidemarkException> notices = new ArrayList<>(0);
     ReplicaStatus now = replicaStatus.get();
     for (OwnWrites own : owed) {
@@ -169,7 +186,7 @@ public final class PendingWrites {
 
   /** The reply does not wait for the disk: a notice had better come twice than never. */
   private void told(Consumer<OwnWrites> news) {
-    scopes.forEach(scope -> change(scope, news));
+    scopes.get().forEach(scope -> change(scope, news));
     keeper.changed();
   }
 

@@ -56,6 +56,7 @@ public final class LoggedEvent {
     if (fields[0] != '{') {
       throw new IllegalArgumentException("an event's fields must be a record or a map");
     }
+    fields = EventFields.renamed(fields);
     TxId id = row.transaction().id();
     String cursor = row.position().toString();
     // Names, IDs and cursors have no character that JSON would escape.

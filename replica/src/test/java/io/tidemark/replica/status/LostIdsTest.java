@@ -7,6 +7,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TermHistory.Gap;
 import java.nio.ByteBuffer;
@@ -55,6 +56,17 @@ class LostIdsTest {
             .hasMessageContaining("was lost");
       }
     }
+  }
+
+  /** A node committed 1.11, was set back, and went on in term 3. That side was then restored. */
+  @Test
+  @KnownIssue(
+      value = "A restore with no word of a fork calls the other side's commits Invalid",
+      failsWith = "the other side's commit")
+  void soIsACommitOfAForkThatNobodyHadNoticed() {
+    assertThat(replicaStatus.finalStatus(new TxId(1, 11)))
+        .as("the other side's commit")
+        .isNotEqualTo(TxStatus.INVALID);
   }
 
   @Test

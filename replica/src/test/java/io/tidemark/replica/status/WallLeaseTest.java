@@ -16,20 +16,20 @@ class WallLeaseTest {
   @Test
   void onlyAHeartbeatFromAfterAStandstillGivesALease() {
     wallMillis = 100;
-    WallLease.End before = lease.endOf(450 * MS, 100 * MS);
+    WallLease.End before = lease.endOf(50 * MS, 450 * MS, 100 * MS);
     assertThat(before.hasPassed()).isFalse();
 
     wallMillis += 5000;
     assertThat(before.hasPassed()).isTrue();
     // The acknowledgement of a heartbeat from before the pause was waiting in the socket.
-    assertThat(lease.endOf(500 * MS, 101 * MS).hasPassed()).isTrue();
-    assertThat(lease.endOf(500 * MS, 106 * MS).hasPassed()).isTrue();
-    assertThat(lease.endOf(550 * MS, 160 * MS).hasPassed()).isFalse();
+    assertThat(lease.endOf(100 * MS, 500 * MS, 101 * MS).hasPassed()).isTrue();
+    assertThat(lease.endOf(100 * MS, 500 * MS, 106 * MS).hasPassed()).isTrue();
+    assertThat(lease.endOf(150 * MS, 550 * MS, 160 * MS).hasPassed()).isFalse();
   }
 
   @Test
   void aStandstillIsNoticedThoughTheCoreStepsEveryMillisecond() {
-    while (!lease.endOf(400 * MS, 0).hasPassed() && wallMillis < 1000) {
+    while (!lease.endOf(0, 400 * MS, 0).hasPassed() && wallMillis < 1000) {
       wallMillis++;
     }
     assertThat(wallMillis).isBetween(400L, 409L);

@@ -18,13 +18,21 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Signs heads for one node, with a key of its own making. Any thread may call it. */
+/**
+ * Signs heads for one node, with keys of its own making. Any thread may call it.
+ *
+ * <p>The voter's key outlasts certificates, as receipts need. A head is signed with another key,
+ * which lives in memory and which only one certificate ever endorses. So revoking that certificate
+ * voids the head, whatever key's line is put under it.
+ */
 public final class HeadSigner {
-  private record Endorsed(X509Certificate by, Signature line) {}
+  private record Endorsed(
+      X509Certificate by, Signature voterLine, NoteSigner headKey, Signature headLine) {}
 
   private final String node;
   private final Supplier<Credential> tls;
   private final NoteSigner key;
+  private final Supplier<NoteSigner> headKeys;
   private @Nullable Endorsed endorsed;
 
   /** {@code tls} gives the node's present credential, which endorses the key anew if it changes. */
@@ -34,6 +42,11 @@ public final class HeadSigner {
 
   /** With a key that outlasts the process, which receipts need. */
   public HeadSigner(String node, Supplier<Credential> tls, NoteSigner key) {
+    this(node, tls, key, NoteSigner::fresh);
+  }
+
+  HeadSigner(String node, Supplier<Credential> tls, NoteSigner key, Supplier<NoteSigner> headKeys) {
+    this.headKeys = headKeys;
     this.node = node;
     this.tls = tls;
     this.key = key;
@@ -62,7 +75,7 @@ public final class HeadSigner {
     return List.of(
         key.sign(NoteKey.log(epoch, publicKey()), text),
         key.cosign(NoteKey.voter(node, publicKey()), text, now),
-        endorsed().line());
+        endorsed().voterLine());
   }
 
   public Bytes publicKey() {
@@ -70,8 +83,11 @@ public final class HeadSigner {
   }
 
   private SignedHead sign(Head head, Bytes text) {
-    Signature line = key.sign(new NoteKey(HeadNote.SIGNER_PREFIX + node, false, publicKey()), text);
-    var note = new HeadNote(head, text, List.of(line, endorsed().line()));
+    Endorsed present = endorsed();
+    NoteSigner headKey = present.headKey();
+    Signature line =
+        headKey.sign(new NoteKey(HeadNote.SIGNER_PREFIX + node, false, headKey.publicKey()), text);
+    var note = new HeadNote(head, text, List.of(line, present.headLine()));
     return new SignedHead(head, node, note.encode());
   }
 
@@ -79,21 +95,30 @@ public final class HeadSigner {
    * Whether the head carries the present certificate. An earlier one may be about to be revoked.
    */
   public boolean hasPresentCertificate(SignedHead signed) {
-    return signed.note().asUtf8().endsWith(endorsed().line().line());
+    return signed.note().asUtf8().endsWith(endorsed().headLine().line());
   }
 
   private synchronized Endorsed endorsed() {
     Credential credential = tls.get();
     if (endorsed == null || !endorsed.by().equals(credential.certificate())) {
-      try {
-        Endorsement made =
-            Endorsement.by(credential.certificate(), credential.key(), node, publicKey());
-        var line = new Signature(HeadNote.ENDORSEMENT_PREFIX + node, made.encode());
-        endorsed = new Endorsed(credential.certificate(), line);
-      } catch (GeneralSecurityException e) {
-        throw new IllegalStateException("the TLS key of " + node + " cannot sign", e);
-      }
+      NoteSigner headKey = headKeys.get();
+      endorsed =
+          new Endorsed(
+              credential.certificate(),
+              lineFor(key, credential),
+              headKey,
+              lineFor(headKey, credential));
     }
     return endorsed;
+  }
+
+  private Signature lineFor(NoteSigner signer, Credential credential) {
+    try {
+      Endorsement made =
+          Endorsement.by(credential.certificate(), credential.key(), node, signer.publicKey());
+      return new Signature(HeadNote.ENDORSEMENT_PREFIX + node, made.encode());
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the TLS key of " + node + " cannot sign", e);
+    }
   }
 }

@@ -37,7 +37,10 @@ class HeadVectorTest {
         HeadVerifierTest.node(CertificateAuthority.create("c1"), "a-1", Duration.ofDays(1));
     var key = new Ed25519PrivateKeyParameters(HexFormat.of().parseHex(SECRET));
     HeadNote fresh =
-        HeadNote.parse(new HeadSigner("a-1", () -> tls, new NoteSigner(key)).sign(HEAD).note());
+        HeadNote.parse(
+            new HeadSigner("a-1", () -> tls, NoteSigner.fresh(), () -> new NoteSigner(key))
+                .sign(HEAD)
+                .note());
     HeadNote frozen = HeadNote.parse(frozen());
     assertThat(fresh.text()).isEqualTo(frozen.text());
     assertThat(fresh.signatures().getFirst()).isEqualTo(frozen.signatures().getFirst());

@@ -13,10 +13,12 @@ import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.SignedHead;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +49,49 @@ class HeadVerifierTest {
     SignedHead signed = sign(node);
     assertThat(verifier.verify(signed.note())).contains(signed);
     assertThat(SignedHead.parse(signed.note())).isEqualTo(signed);
+  }
+
+  @Test
+  void noLineOfALaterCertificateRevivesAHeadOfARevokedOne() throws IOException {
+    var credential = new AtomicReference<>(node);
+    var signer = new HeadSigner("a-1", credential::get);
+    HeadNote old = HeadNote.parse(signer.sign(HEAD).note());
+    credential.set(node(authority, "a-1", Duration.ofDays(1)));
+    revoked.add(node.identity().serial());
+
+    assertThat(isAcceptedWith(HeadNote.parse(signer.sign(HEAD).note()).signatures(), old))
+        .isFalse();
+    assertThat(isAcceptedWith(signer.countersign(HEAD.epoch(), old.text(), Instant.EPOCH), old))
+        .isFalse();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A head that the voter's lasting key signed, as under 0.3.0, outlives a revocation",
+      failsWith = "accepted under the new certificate")
+  void norOneThatTheVotersKeyHasSigned() throws IOException {
+    NoteSigner key = NoteSigner.fresh();
+    HeadNote old =
+        HeadNote.parse(new HeadSigner("a-1", () -> node, key, () -> key).sign(HEAD).note());
+    Credential renewed = node(authority, "a-1", Duration.ofDays(1));
+    revoked.add(node.identity().serial());
+    var lines =
+        new HeadSigner("a-1", () -> renewed, key)
+            .countersign(HEAD.epoch(), old.text(), Instant.EPOCH);
+
+    assertThat(isAcceptedWith(lines, old)).as("accepted under the new certificate").isFalse();
+  }
+
+  /** Whether a head verifies with the last of these lines in place of its own key's. */
+  private boolean isAcceptedWith(List<HeadNote.Signature> lines, HeadNote head) {
+    var edited =
+        new HeadNote(
+            head.head(), head.text(), List.of(head.signatures().getFirst(), lines.getLast()));
+    try {
+      return verifier.verify(edited.encode()).isPresent();
+    } catch (TidemarkException _) {
+      return false;
+    }
   }
 
   @Test

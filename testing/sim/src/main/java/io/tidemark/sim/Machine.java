@@ -191,6 +191,10 @@ final class Machine {
     return protocol;
   }
 
+  void setProtocol(int newest) {
+    protocol = newest;
+  }
+
   /** Restarts it with a release whose newest version of the peer protocol is this. */
   void install(int newest) {
     kill();

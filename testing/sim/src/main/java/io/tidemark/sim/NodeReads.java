@@ -55,8 +55,8 @@ final class NodeReads implements ReadSources, Deadlines, PendingWrites.Keeper {
     this.node = node;
     this.catalogs = catalogs;
     versions = new ReadVersions(replica(), store(), this);
-    pendingWrites =
-        new PendingWrites(node::replicaStatus, List.of(new OwnWrites()), TxId.ZERO, this);
+    List<OwnWrites> scopes = List.of(new OwnWrites());
+    pendingWrites = new PendingWrites(node::replicaStatus, () -> scopes, TxId.ZERO, this);
   }
 
   ReadVersions versions() {

@@ -1,11 +1,13 @@
 package io.tidemark.sim;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.replica.status.ReplicaStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -112,6 +114,38 @@ class ClockDriftTest {
     assertThat(slow.trueTimeAt(slow.running().replicaStatus().leaseEndNanos()))
         .isBetween(
             s.world.now(), leader.trueTimeAt(leader.running().replicaStatus().leaseEndNanos()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.3, 0.5, 0.8})
+  void theLeaseOfALeaderWhoseClockTurnsSlowWithTheCutEndsInTimeToo(double rate) {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    s.isolate(old);
+    old.setClockRate(rate);
+
+    s.run(ofNanos(PROMISE_NANOS));
+
+    assertThat(old.running().replicaStatus().hasLease(old.clock())).isFalse();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A leader whose two clocks both turn slow as it is cut off keeps its lease too long",
+      failsWith = "its lease")
+  void andIfItsWallClockTurnsSlowWithIt() {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    s.allowForks();
+    s.isolate(old);
+    old.setClockRate(0.5);
+
+    for (long nanos = 1_000_000; nanos <= PROMISE_NANOS; nanos += 1_000_000) {
+      old.setWallClockError(ofNanos(-nanos / 2));
+      s.run(ofMillis(1));
+    }
+
+    assertThat(old.running().replicaStatus().hasLease(old.clock())).as("its lease").isFalse();
   }
 
   @Test

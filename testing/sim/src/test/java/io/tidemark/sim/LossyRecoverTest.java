@@ -10,6 +10,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.rejoin.RecoveryPlan;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.replica.status.ReplicaStatus;
 import java.util.ArrayList;
@@ -78,6 +79,20 @@ class LossyRecoverTest {
     s.reconnect(first, s.commitAndSign(signer), signer);
     assertThat(recoverFrom(first).finalStatus(id)).isNotEqualTo(TxStatus.COMMITTED);
     assertThat(plans.getFirst().tail().keptSeqno()).isEqualTo(id.seqno() - 1);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "With no head, recover commits an Invalid write that the last disk holds",
+      failsWith = "the Invalid write")
+  void andAlsoIfNoHeadShowsThat() {
+    TxId id = strand();
+    s.cluster.heal(followers);
+    assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.INVALID);
+
+    assertThat(recoverFrom(first).finalStatus(id))
+        .as("the Invalid write")
+        .isNotEqualTo(TxStatus.COMMITTED);
   }
 
   @ParameterizedTest

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
 import java.util.List;
@@ -53,6 +54,19 @@ class OutvotedFoundersTest {
     startFoundersAlone(Cluster.Files.STALE);
 
     assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "Founders on old images go on alone if nothing names a later voter",
+      failsWith = "founders that lead")
+  void andIfNothingNamesANewcomer() {
+    growAndGoBack();
+    s.allowForks();
+
+    startFoundersAlone(Cluster.Files.STALE);
+
+    assertThat(founders.stream().filter(Scenario::inOffice)).as("founders that lead").isEmpty();
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.TermHistory;
@@ -41,6 +42,45 @@ class ReissuedIdsTest {
     s.run(ofSeconds(1));
     assertThat(s.cluster.machines())
         .allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.FORKED);
+  }
+
+  @Test
+  @KnownIssue(
+      value =
+          "With no head or archive, a majority on images of whole machines serves without its last commits",
+      failsWith = "leaders without the commit")
+  void aClusterOnOldImagesWaitsThoughNobodyShowsAHead() {
+    Scenario s = withLogOf(3, KEEPS_ALL);
+    List<Machine> all = s.cluster.machines();
+    all.forEach(Machine::backUp);
+    s.commit(s.leader());
+    all.forEach(Machine::powerOff);
+    s.run(ofSeconds(1));
+    all.forEach(Machine::restoreBackup);
+
+    s.cluster.heal(all);
+    s.run(ofSeconds(10));
+
+    assertThat(s.cluster.leaders()).as("leaders without the commit").isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A head cannot show a fork within one election once the log there is trimmed",
+      failsWith = "the other side's head")
+  void aForkWithinATermIsSeenThoughTheLogIsTrimmed() {
+    Scenario s = withLogOf(1, 0);
+    Machine alone = s.leader();
+    Head own = s.commitAndSign(alone);
+    while (alone.running().storage().log().base().seqno() <= own.id().seqno()) {
+      s.commit(alone);
+    }
+
+    var other = new Head(own.epoch(), own.id(), ~own.logHash(), own.termStart(), own.termHash());
+
+    assertThat(s.verdict(s.show(alone, other, alone)))
+        .as("the other side's head")
+        .isEqualTo(HeadVerdict.CONTRADICTED);
   }
 
   /** The volume ran on another machine meanwhile, so its last ID is above the logbook's. */

@@ -13,6 +13,7 @@ import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.rejoin.RecoveryPlan;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Log;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -86,7 +87,19 @@ class ResumedSnapshotTest {
   }
 
   @Test
-  void withNoHeadInReachThePairServesAndStopsAtTheFirstHead() {
+  @KnownIssue(
+      value =
+          "With no head in reach, a resumed snapshot helps to elect a leader that lacks a commit",
+      failsWith = "leaders without the commit")
+  void thePairWaitsAlsoWithNoHeadInReach() {
+    s.allowForks();
+    s.run(ofSeconds(10));
+
+    assertThat(s.cluster.leaders()).as("leaders without the commit").isEmpty();
+  }
+
+  @Test
+  void aPairThatHasServedStopsAtTheFirstHead() {
     fork();
 
     assertThat(s.verdict(s.show(behind, lost, holder))).isEqualTo(HeadVerdict.CONTRADICTED);

@@ -37,12 +37,18 @@ final class Scenario {
   }
 
   Scenario(Profile profile, long seed) {
+    this(profile, seed, Membership.NEWEST_PROTOCOL);
+  }
+
+  /** With a release whose newest version of the peer protocol is this. */
+  Scenario(Profile profile, long seed, int protocol) {
     // A story should hold on any seed. To try others, run the tests with -Dshift=1, 2 and so on.
     long shifted = seed + 1_000_000 * Long.getLong("shift", 0);
     world = new World(shifted, Boolean.getBoolean("trace") ? System.out::println : null);
     cluster = new Cluster(world, profile);
     network = cluster.network();
     clients = new Clients(cluster);
+    cluster.machines().forEach(machine -> machine.setProtocol(protocol));
     cluster.machines().forEach(Machine::start);
     await("all serve", () -> cluster.nodes().stream().allMatch(n -> n.replicaStatus().serving()));
     run(ofSeconds(4)); // Leadership finds its place.

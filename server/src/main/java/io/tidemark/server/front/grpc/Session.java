@@ -1,5 +1,7 @@
 package io.tidemark.server.front.grpc;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
@@ -12,6 +14,7 @@ import io.tidemark.replica.flow.Gate;
 import io.tidemark.server.front.heads.SessionHeads;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.CallContext;
+import io.tidemark.server.front.request.HeldReply;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
@@ -22,6 +25,7 @@ import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TxReply;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One session stream. It has one message in flight each way: replies that arrive meanwhile share
@@ -45,6 +49,12 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   private final SessionCredit credit;
   private final SessionHeads heads;
   private final Runnable flush = this::flush;
+
+  /** The Pending replies to a caller with a token, until their writes are final. */
+  private final ListMultimap<TxId, HeldReply> held = ArrayListMultimap.create();
+
+  /** That of the reply which comes next. */
+  private @Nullable HeldReply holdsNext;
 
   private long sendingBytes;
   private long messagesSent;
@@ -111,7 +121,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
       if (request.hasWrite()) {
         credit.received(Wire.writeCost(request));
       }
-      heads.handle(request);
+      heads.handle(callContext.withSafeWait(request));
     }
     if (credit.isDue()) {
       flushSoon();
@@ -139,6 +149,16 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
 
   @Override
   public void reply(Reply reply) {
+    HeldReply holder = holdsNext;
+    holdsNext = null;
+    if (holder == null) {
+      enqueue(reply);
+    } else {
+      holder.sendOnceSaved(reply);
+    }
+  }
+
+  private void enqueue(Reply reply) {
     unanswered--;
     callContext.replied(reply);
     if (!closed) {
@@ -150,6 +170,9 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
 
   @Override
   public void settled(TxReply status) {
+    if (!held.isEmpty()) {
+      held.removeAll(Wire.txId(status.getTxid())).forEach(reply -> reply.settled(status));
+    }
     if (!closed) {
       outbox.add(status);
       flushSoon();
@@ -164,7 +187,12 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
 
   @Override
   public void answeredPending(TxId id) {
-    callContext.answeredPending(id);
+    if (!callContext.hasToken()) {
+      callContext.answeredPending(id);
+    } else if (!closed) {
+      holdsNext = new HeldReply(callContext, id, this::enqueue);
+      held.put(id, holdsNext);
+    }
   }
 
   @Override
@@ -230,6 +258,9 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
       if (!cluster.isEmpty() && !cluster.equals(sessions.cluster())) {
         throw TidemarkException.forbidden(
             "this is cluster " + sessions.cluster() + ", not " + Bytes.utf8(cluster));
+      }
+      if (message.hasNoticed()) {
+        callContext.acknowledge(Wire.txId(message.getNoticed()));
       }
       if (message.hasHeads()) {
         heads.show(message.getHeads().getNumber(), message.getHeads().getHeadsList());
@@ -354,6 +385,8 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
 
   private void close() {
     closed = true;
+    held.values().forEach(HeldReply::abandon);
+    held.clear();
     outbox.clear();
     countUnsent();
     sessions.remove(this);

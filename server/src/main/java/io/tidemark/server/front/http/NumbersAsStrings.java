@@ -6,7 +6,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.google.protobuf.ByteString;
+import io.tidemark.api.Bytes;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.txn.request.QuotedNumbers;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Call;
 import io.tidemark.wire.v1.Reply;
@@ -50,10 +52,13 @@ final class NumbersAsStrings {
         request.hasQuery()
             ? plain.getQueryBuilder().getCallBuilder()
             : plain.getWriteBuilder().getCallBuilder();
+    Bytes arguments =
+        QuotedArguments.unquote(catalog, call.getProcedure(), Wire.bytes(call.getArguments()));
     call.setArguments(
         Wire.bytes(
-            QuotedArguments.unquote(
-                catalog, call.getProcedure(), Wire.bytes(call.getArguments()))));
+            request.getWrite().getRequestId().isEmpty()
+                ? arguments
+                : QuotedNumbers.mark(arguments)));
     return plain.build();
   }
 

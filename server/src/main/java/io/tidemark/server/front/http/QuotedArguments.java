@@ -8,12 +8,12 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.txn.request.QuotedNumbers;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -23,8 +23,6 @@ import java.util.stream.Stream;
  * request as if it had been sent with numbers, on any interface.
  */
 final class QuotedArguments {
-  private static final Pattern NUMBER =
-      Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
   private final Map<JavaType, Map<String, JavaType>> fieldsByType = new HashMap<>();
   private final List<JavaType> argumentsOfApplication;
@@ -76,7 +74,7 @@ final class QuotedArguments {
       }
     } else if (in.hasToken(JsonToken.VALUE_STRING)
         && types.stream().allMatch(QuotedArguments::isNumber)
-        && NUMBER.matcher(in.getText()).matches()) {
+        && QuotedNumbers.NUMBER.matcher(in.getText()).matches()) {
       blankQuotes((int) in.currentTokenLocation().getByteOffset(), in.getTextLength());
     }
   }

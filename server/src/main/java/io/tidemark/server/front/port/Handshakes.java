@@ -38,6 +38,7 @@ final class Handshakes extends ChannelInboundHandlerAdapter {
         var _ = context.close();
       } else if (http1 != null) {
         pipeline.addAfter(http1.name(), null, new PipelineLimit()).addFirst(new LingeringClose());
+        pipeline.addAfter(http1.name(), null, new TransferCodings());
       } else {
         pipeline.addAfter(pipeline.context(SslHandler.class).name(), null, new EmptyFlushFilter());
         pipeline.remove(LoggingHandler.class); // Armeria's dump of all traffic, which is never on.

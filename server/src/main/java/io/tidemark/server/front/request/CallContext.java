@@ -6,6 +6,9 @@ import io.tidemark.api.TxId;
 import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.Wait;
+import io.tidemark.wire.v1.WriteRequest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -53,6 +56,26 @@ public final class CallContext {
   /** The caller is about to be told that its write is Pending. */
   public void answeredPending(TxId id) {
     pendingWrites.add(id);
+  }
+
+  /** Whether the caller has a token, so that its Pending replies must be {@link HeldReply held}. */
+  public boolean hasToken() {
+    return pendingWrites.awaitsAcknowledgements();
+  }
+
+  /** The caller has the notice that names this ID. */
+  public void acknowledge(TxId id) {
+    pendingWrites.acknowledge(id);
+  }
+
+  /** The request, waiting for its final status if this node could not keep a notice for it. */
+  public Request withSafeWait(Request request) {
+    WriteRequest write = request.getWrite();
+    return write.getWait() != Wait.WAIT_PENDING
+            || write.getUntracked()
+            || pendingWrites.mayAnswerPending()
+        ? request
+        : request.toBuilder().setWrite(write.toBuilder().setWait(Wait.WAIT_COMMITTED)).build();
   }
 
   PendingWrites pendingWrites() {

@@ -20,7 +20,6 @@ import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
-import io.tidemark.wire.OwnWrites;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +62,7 @@ public final class CallInterceptor {
   }
 
   /** What is kept for one connection. */
-  private record Client(Caller caller, String source, OwnWrites own) {}
+  private record Client(Caller caller, String source, PooledWrites.Connection own) {}
 
   private final NodeTls tls;
   private final Admission admission;
@@ -156,9 +155,7 @@ public final class CallInterceptor {
         new CallContext(
             caller,
             mailboxes.computeIfAbsent(context.eventLoop().withoutContext(), Mailbox::new),
-            protocol.streamsRequests(context)
-                ? pooled.ofSession(client.own())
-                : ofSingle(client, token, noticed),
+            writesOf(client, token, protocol.streamsRequests(context)),
             protocol.streamsRequests(context));
     context.setAttr(CONTEXT, callContext);
     var _ = context.log().whenComplete().thenRun(callContext::end);
@@ -175,6 +172,9 @@ public final class CallInterceptor {
       throw TidemarkException.badRequest(
           "give Tidemark-Noticed the txid of a notice, such as 2.451");
     }
+    if (noticed != null) {
+      callContext.acknowledge(noticed);
+    }
     protocol.checkHeaders(context);
     return callContext;
   }
@@ -187,17 +187,20 @@ public final class CallInterceptor {
     }
   }
 
-  private PendingWrites ofSingle(Client client, @Nullable String token, @Nullable TxId noticed) {
+  private PendingWrites writesOf(Client client, @Nullable String token, boolean isSession) {
     Principal identity = client.caller().principal();
-    return token == null
-        ? pooled.ofSingle(client.own(), identity, client.source())
-        : pooled.ofToken(identity, token, noticed);
+    if (token != null) {
+      return pooled.ofToken(client.own(), identity, token);
+    }
+    return isSession
+        ? pooled.ofSession(client.own())
+        : pooled.ofSingle(client.own(), identity, client.source());
   }
 
   private Client newClient(ServiceRequestContext context) {
     Caller caller = identify(context);
     String address = context.remoteAddress().getAddress().getHostAddress();
-    return new Client(caller, caller.serial() + '@' + address, new OwnWrites());
+    return new Client(caller, caller.serial() + '@' + address, new PooledWrites.Connection());
   }
 
   private Caller identify(ServiceRequestContext context) {

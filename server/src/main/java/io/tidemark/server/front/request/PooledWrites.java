@@ -59,6 +59,18 @@ public final class PooledWrites {
         public void requireRemembered(boolean heard) {}
       };
 
+  /**
+   * The writes of one connection, for a program that gives its token only with some of its calls.
+   *
+   * @param ofSessions those of sessions without a token, which all its reads are owed
+   * @param ofTokens those with a token, which such sessions are owed too
+   */
+  record Connection(OwnWrites ofSessions, OwnWrites ofTokens) {
+    Connection() {
+      this(new OwnWrites(), new OwnWrites());
+    }
+  }
+
   /** One request's. */
   private final class Saving implements PendingWrites.Keeper {
     private final Principal identity;
@@ -66,7 +78,10 @@ public final class PooledWrites {
     /** Those that its write is kept for, the narrowest first. */
     private final List<String> sources;
 
-    Saving(Principal identity, List<String> sources) {
+    private final Connection connection;
+
+    Saving(Principal identity, List<String> sources, Connection connection) {
+      this.connection = connection;
       this.identity = identity;
       this.sources = sources;
     }
@@ -85,6 +100,19 @@ public final class PooledWrites {
     @Override
     public void inScopesOfWrite(List<OwnWrites> ofReads, Consumer<OwnWrites> add) {
       sources.forEach(source -> pool(identity).add(source, add));
+      add.accept(connection.ofTokens());
+    }
+
+    @Override
+    public boolean isPool() {
+      return !awaitsAcknowledgement();
+    }
+
+    @Override
+    public void acknowledged(TxId id) {
+      if (id.equals(file.doubt())) {
+        var _ = pool(identity).isOwedDoubt(sources.getFirst(), true);
+      }
     }
 
     @Override
@@ -184,40 +212,32 @@ public final class PooledWrites {
   }
 
   /** The writes that a single request's read must include. The source has no blank. */
-  PendingWrites ofSingle(OwnWrites connection, Principal identity, String source) {
+  PendingWrites ofSingle(Connection connection, Principal identity, String source) {
     Pool pool = pool(identity);
     return new PendingWrites(
         replicaStatus,
-        List.of(connection, pool.of(source), pool.of(ANY_SOURCE)),
+        () -> List.of(connection.ofSessions(), pool.of(source), pool.of(ANY_SOURCE)),
         pool.recalled,
-        new Saving(identity, List.of(source, ANY_SOURCE)));
+        new Saving(identity, List.of(source, ANY_SOURCE), connection));
   }
 
   /**
    * The same for a request with a token, whose reads neither get nor use up another program's
    * notices. Its write is owed to reads without a token as well, in case the program leaves it out.
-   *
-   * @param noticed the ID of a notice that the program acknowledges
    */
-  PendingWrites ofToken(Principal identity, String token, @Nullable TxId noticed) {
+  PendingWrites ofToken(Connection connection, Principal identity, String token) {
     Pool pool = pool(identity);
-    var writes =
-        new PendingWrites(
-            replicaStatus,
-            List.of(pool.of(TOKEN + token), pool.of(TOKEN)),
-            pool.recalled,
-            new Saving(identity, List.of(TOKEN + token, ANY_SOURCE)));
-    if (noticed != null && noticed.equals(file.doubt())) {
-      var _ = pool.isOwedDoubt(TOKEN + token, true);
-    } else if (noticed != null) {
-      writes.acknowledge(noticed);
-    }
-    return writes;
+    return new PendingWrites(
+        replicaStatus,
+        () -> List.of(pool.of(TOKEN + token), connection.ofSessions(), pool.of(TOKEN)),
+        pool.recalled,
+        new Saving(identity, List.of(TOKEN + token, ANY_SOURCE), connection));
   }
 
-  /** A session ends with its connection, so nothing of it is kept here. */
-  PendingWrites ofSession(OwnWrites connection) {
-    return new PendingWrites(replicaStatus, List.of(connection), TxId.ZERO, IN_MEMORY);
+  /** A session without a token ends with its connection, so nothing of it is kept here. */
+  PendingWrites ofSession(Connection connection) {
+    List<OwnWrites> scopes = List.of(connection.ofSessions(), connection.ofTokens());
+    return new PendingWrites(replicaStatus, () -> scopes, TxId.ZERO, IN_MEMORY);
   }
 
   private Pool pool(Principal identity) {

@@ -4,17 +4,12 @@ import com.google.common.base.Preconditions;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
-import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TxReply;
-import io.tidemark.wire.v1.Wait;
-import io.tidemark.wire.v1.WriteReply;
-import io.tidemark.wire.v1.WriteRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -32,10 +27,7 @@ public final class SingleRequest extends ReplyChannel {
   private @Nullable Future<?> deadline;
   private long delayNanos;
 
-  /** A Pending reply waits until its write is on record for a restart, or is final. */
-  private PendingWrites.@Nullable Hold hold;
-
-  private Reply held = Reply.getDefaultInstance();
+  private @Nullable HeldReply held;
 
   private SingleRequest(CallContext callContext) {
     super(callContext.caller(), callContext.mailbox());
@@ -52,39 +44,18 @@ public final class SingleRequest extends ReplyChannel {
     if (request.hasWrite() || request.hasRevoke()) {
       single.deadline = callContext.mailbox().postLater(single::giveUp, WRITE_DEADLINE.toNanos());
     }
-    handler.accept(single, single.withSafeWait(request));
+    handler.accept(single, callContext.withSafeWait(request));
     return single.answer;
-  }
-
-  private Request withSafeWait(Request request) {
-    WriteRequest write = request.getWrite();
-    return write.getWait() != Wait.WAIT_PENDING
-            || write.getUntracked()
-            || callContext.pendingWrites().mayAnswerPending()
-        ? request
-        : request.toBuilder().setWrite(write.toBuilder().setWait(Wait.WAIT_COMMITTED)).build();
   }
 
   @Override
   public void reply(Reply reply) {
     callContext.replied(reply);
     callContext.holdOutput(reply.getSerializedSize());
-    if (hold == null) {
+    if (held == null) {
       send(reply);
     } else {
-      held = reply;
-      var _ = hold.saved().thenRun(() -> mailbox().post(() -> release(held)));
-    }
-  }
-
-  /** Ends the hold with this reply, unless it has ended. */
-  private void release(Reply reply) {
-    if (hold != null) {
-      callContext
-          .pendingWrites()
-          .release(hold, reply.getWrite().getStatus() == Status.STATUS_PENDING);
-      hold = null;
-      send(reply);
+      held.sendOnceSaved(reply);
     }
   }
 
@@ -107,21 +78,14 @@ public final class SingleRequest extends ReplyChannel {
   @Override
   public void answeredPending(TxId id) {
     if (!answer.isDone()) {
-      hold = callContext.pendingWrites().hold(id);
+      held = new HeldReply(callContext, id, this::send);
     }
   }
 
   @Override
   public void settled(TxReply status) {
-    if (status.getStatus() == Status.STATUS_COMMITTED) {
-      release(held);
-    } else {
-      var invalid =
-          WriteReply.newBuilder()
-              .setTxid(status.getTxid())
-              .setStatus(status.getStatus())
-              .setDuplicate(held.getWrite().getDuplicate());
-      release(held.toBuilder().setWrite(invalid).build());
+    if (held != null) {
+      held.settled(status);
     }
   }
 
@@ -162,7 +126,9 @@ public final class SingleRequest extends ReplyChannel {
                         + ", or send it again with the same request ID");
     var unknown = new TidemarkException(ErrorCode.UNKNOWN, message, Duration.ZERO, id);
     Reply reply = Reply.newBuilder().setFailure(Wire.failure(unknown)).build();
-    release(reply);
+    if (held != null) {
+      held.release(reply);
+    }
     answer.complete(reply);
   }
 }

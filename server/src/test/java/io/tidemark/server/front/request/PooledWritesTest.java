@@ -12,7 +12,6 @@ import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.replica.status.ReplicaStatus;
-import io.tidemark.wire.OwnWrites;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
@@ -277,11 +276,12 @@ class PooledWritesTest {
   }
 
   private String readHavingNoticed(String token, String id) {
-    return read(pooled.ofToken(BANK, token, TxId.parse(id)));
+    withToken(token).acknowledge(TxId.parse(id));
+    return read(withToken(token));
   }
 
   private PendingWrites withToken(String token) {
-    return pooled.ofToken(BANK, token, null);
+    return pooled.ofToken(new PooledWrites.Connection(), BANK, token);
   }
 
   private PooledWrites start() {
@@ -338,7 +338,7 @@ class PooledWritesTest {
   }
 
   private PendingWrites request(String source) {
-    return pooled.ofSingle(new OwnWrites(), BANK, source);
+    return pooled.ofSingle(new PooledWrites.Connection(), BANK, source);
   }
 
   private static ReplicaStatus at(TermHistory terms, String committed, String applied) {

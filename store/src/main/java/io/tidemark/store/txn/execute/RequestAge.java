@@ -34,9 +34,11 @@ record RequestAge(
     long nowMillis = attempt.millis;
     RequestSpelling.requireSingle(id);
     boolean cancels = request.operation() instanceof Operation.Cancel;
-    if (cancels) {
-      RequestSpelling.requireNoQuotedTwin(request.caller(), id, snapshot);
-    }
+    RequestSpelling.requireNoHeaderTwin(
+        request.caller(),
+        id,
+        snapshot,
+        cancels ? ErrorCode.BAD_REQUEST : ErrorCode.REQUEST_EXPIRED);
     ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
     long dateMillis = RequestId.dateMillis(id);
     // The stated time proves nothing, as a resend may state another. So it can only add refusals.
@@ -58,14 +60,14 @@ record RequestAge(
     } else if (firstMillis != 0 && firstMillis <= oldestMillis) {
       throw tooOld(ErrorCode.REQUEST_EXPIRED, "the first attempt", firstMillis, oldestMillis);
     }
-    if (upgrade.holdsAt(snapshot)) {
+    if (upgrade.hasOldIdsAt(snapshot)) {
       RequestSpelling.requireNoPaddedTwin(request.caller(), id, snapshot, code);
-      if (!cancels && frozenFloor(snapshot) > 0 && !isUuid7(id)) {
-        throw new TidemarkException(
-            code,
-            "release 0.1.0 may have run this request and forgotten its ID. If this is a resend, do not send it again. A new request needs a UUIDv7 until an admin has called "
-                + FinishUpgrade.PROCEDURE);
-      }
+    }
+    if (upgrade.holdsAt(snapshot) && !cancels && frozenFloor(snapshot) > 0 && !isUuid7(id)) {
+      throw new TidemarkException(
+          code,
+          "release 0.1.0 may have run this request and forgotten its ID. If this is a resend, do not send it again. A new request needs a UUIDv7 until an admin has called "
+              + FinishUpgrade.PROCEDURE);
     }
     if (dateMillis == RequestId.UNDATED
         && !cancels
@@ -79,14 +81,14 @@ record RequestAge(
   /** Throws unless the store would still have this ID if it had run. */
   void requireRemembered(Principal caller, Bytes id, long nowMillis, Snapshot snapshot) {
     RequestSpelling.requireSingle(id);
-    RequestSpelling.requireNoQuotedTwin(caller, id, snapshot);
+    RequestSpelling.requireNoHeaderTwin(caller, id, snapshot, ErrorCode.BAD_REQUEST);
     long dateMillis = RequestId.dateMillis(id);
     if (dateMillis != RequestId.UNDATED) {
       requireKept(dateMillis, nowMillis, snapshot, ErrorCode.TOO_OLD);
     } else {
       requireNotForgotten(caller, snapshot, ErrorCode.TOO_OLD);
     }
-    if (upgrade.holdsAt(snapshot)) {
+    if (upgrade.hasOldIdsAt(snapshot)) {
       RequestSpelling.requireNoPaddedTwin(caller, id, snapshot, ErrorCode.TOO_OLD);
     }
     requireAfterFrozenFloor(id, 0, snapshot);

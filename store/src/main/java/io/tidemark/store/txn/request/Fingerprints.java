@@ -25,7 +25,18 @@ public final class Fingerprints {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .build();
 
+  /** Says whether a field's number, which is in quotes or not, counts as a string. */
+  interface Quoting {
+    boolean isString(String field, boolean isQuoted);
+  }
+
   private Fingerprints() {}
+
+  /** The fingerprint that a call would have with other quotes around its numbers. */
+  static long requoted(Request request, Quoting quoting) {
+    return withJackson(
+        request, ((Operation.Call) request.operation()).arguments().array(), quoting);
+  }
 
   /** The same for calls whose arguments differ only in spacing, escapes and the order of fields. */
   public static long of(Request request) {
@@ -38,14 +49,14 @@ public final class Fingerprints {
   public static long of(Request request, JsonDocument arguments) {
     return arguments.hasTokens()
         ? ofCall(valueAt(arguments, JsonDocument.ROOT), request)
-        : withJackson(request, arguments.source());
+        : withJackson(request, arguments.source(), (_, isQuoted) -> isQuoted);
   }
 
   /** Defines the fingerprint of any call, however unusual its arguments. */
-  private static long withJackson(Request request, byte[] arguments) {
+  private static long withJackson(Request request, byte[] arguments, Quoting quoting) {
     try (JsonParser parser = JSON.createParser(arguments)) {
       if (parser.nextToken() != null) {
-        long value = valueAt(parser);
+        long value = valueAt(parser, "", quoting);
         if (parser.nextToken() == null) {
           return ofCall(value, request);
         }
@@ -99,24 +110,32 @@ public final class Fingerprints {
   }
 
   /** Reads to the end of the value. The parser limits how deep that goes. */
-  private static long valueAt(JsonParser parser) throws IOException {
+  private static long valueAt(JsonParser parser, String field, Quoting quoting) throws IOException {
     long hash = 0;
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
         while (parser.nextToken() != JsonToken.END_OBJECT) {
           long name = textAt(parser);
+          String inner = parser.currentName();
           parser.nextToken();
-          hash += mix(name, valueAt(parser));
+          hash += mix(name, valueAt(parser, inner, quoting));
         }
         yield mix('{', hash);
       }
       case START_ARRAY -> {
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          hash = mix(hash, valueAt(parser));
+          hash = mix(hash, valueAt(parser, field, quoting));
         }
         yield mix('[', hash);
       }
-      default -> mix(parser.hasToken(JsonToken.VALUE_STRING) ? '"' : ' ', textAt(parser));
+      default -> {
+        boolean isQuoted = parser.hasToken(JsonToken.VALUE_STRING);
+        boolean isString =
+            QuotedNumbers.NUMBER.matcher(parser.getText()).matches()
+                ? quoting.isString(field, isQuoted)
+                : isQuoted;
+        yield mix(isString ? '"' : ' ', textAt(parser));
+      }
     };
   }
 

@@ -160,6 +160,7 @@ public final class RequestRecord {
 
   private boolean matches(long stored) {
     return stored == envelope.fingerprint()
-        || (request != null && stored == Fingerprints.ofBytes(request));
+        || (request != null
+            && (stored == Fingerprints.ofBytes(request) || QuotedNumbers.explain(stored, request)));
   }
 }

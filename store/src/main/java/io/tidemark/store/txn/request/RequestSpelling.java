@@ -1,5 +1,8 @@
 package io.tidemark.store.txn.request;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
@@ -26,6 +29,8 @@ public final class RequestSpelling {
   private static final Bytes QUOTE = Bytes.utf8("\"");
   private static final List<Bytes> BLANKS = List.of(Bytes.utf8(" "), Bytes.utf8("\t"));
 
+  private static final CharMatcher LATIN_1 = CharMatcher.inRange('\0', (char) 0xff);
+
   private RequestSpelling() {}
 
   /**
@@ -45,17 +50,40 @@ public final class RequestSpelling {
     }
   }
 
-  /** Keeps {@code pay-1} from being called absent or cancelled if it ran as {@code "pay-1"}. */
-  public static void requireNoQuotedTwin(Principal caller, Bytes id, Snapshot snapshot) {
-    Bytes quoted = QUOTE.concat(id).concat(QUOTE);
-    var key = new StoredKey(RequestKeys.of(caller.name(), RequestId.pack(quoted)));
-    EarlierAttempt twin = EarlierAttempt.find(snapshot::read, key, caller, quoted);
+  /**
+   * Keeps an ID from running, or being called absent or cancelled, if it ran in a spelling that
+   * release 0.2.0 took in a header: in double quotes, in Latin-1, or both.
+   */
+  public static void requireNoHeaderTwin(
+      Principal caller, Bytes id, Snapshot snapshot, ErrorCode code) {
+    requireAbsent(caller, quoted(id), "in double quotes", snapshot, code);
+    Bytes latin1 = inLatin1(id);
+    if (!latin1.equals(id)) {
+      requireAbsent(caller, latin1, "in Latin-1", snapshot, code);
+      requireAbsent(caller, quoted(latin1), "in Latin-1 and double quotes", snapshot, code);
+    }
+  }
+
+  private static Bytes quoted(Bytes id) {
+    return QUOTE.concat(id).concat(QUOTE);
+  }
+
+  /** The ID itself, unless it is text that Latin-1 spells in another way. */
+  private static Bytes inLatin1(Bytes id) {
+    String text = id.asUtf8();
+    return LATIN_1.matchesAllOf(text) ? Bytes.wrap(text.getBytes(ISO_8859_1)) : id;
+  }
+
+  private static void requireAbsent(
+      Principal caller, Bytes spelling, String how, Snapshot snapshot, ErrorCode code) {
+    var key = new StoredKey(RequestKeys.of(caller.name(), RequestId.pack(spelling)));
+    EarlierAttempt twin = EarlierAttempt.find(snapshot::read, key, caller, spelling);
     if (twin != null && twin.row().isFrom(caller.role())) {
       throw TidemarkException.about(
-          ErrorCode.BAD_REQUEST,
+          code,
           twin.id(),
-          "a request with this ID in double quotes ran as %s; look it up with its quotes, which are %%22 in a URL"
-              .formatted(twin.id()));
+          "a request with this ID %s ran as %s. Look it up in that spelling, percent-encoded in a URL. Only a new request needs another ID"
+              .formatted(how, twin.id()));
     }
   }
 
@@ -70,8 +98,8 @@ public final class RequestSpelling {
       throw TidemarkException.about(
           code,
           twin.version(),
-          "a request with this ID and blanks around it ran as %s, under release 0.1.0. If this is that request, send its ID with the blanks. A new request needs another ID until an admin has called %s"
-              .formatted(twin.version(), FinishUpgrade.PROCEDURE));
+          "a request with this ID and blanks around it ran as %s, under release 0.1.0. If this is that request, send its ID with the blanks. A new request needs another ID"
+              .formatted(twin.version()));
     }
   }
 

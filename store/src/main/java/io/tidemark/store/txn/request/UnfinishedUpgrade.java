@@ -25,6 +25,9 @@ public final class UnfinishedUpgrade {
    */
   private volatile long finishedTerm = -1;
 
+  /** The same for having no request IDs of 0.1.0. */
+  private volatile long termWithoutOldIds = -1;
+
   /** Costs one comparison, except once in each term and while the upgrade is unfinished. */
   public boolean holdsAt(Snapshot state) {
     long term = state.version().term();
@@ -41,6 +44,19 @@ public final class UnfinishedUpgrade {
           FinishUpgrade.PROCEDURE);
     }
     return true;
+  }
+
+  /** Whether the state has request IDs of 0.1.0. No declaration ends that. */
+  public boolean hasOldIdsAt(Snapshot state) {
+    long term = state.version().term();
+    if (term == termWithoutOldIds) {
+      return false;
+    }
+    boolean hasAny = RequestSpelling.anyFrozenKey(Bytes.EMPTY, state);
+    if (!hasAny) {
+      termWithoutOldIds = term;
+    }
+    return hasAny;
   }
 
   private static boolean hasRunFirstRelease(Snapshot state) {

@@ -1,7 +1,9 @@
 package io.tidemark.store.txn.sequence;
 
 import static io.tidemark.store.txn.sequence.Leader.call;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.api.Bytes;
@@ -17,6 +19,7 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Horizon;
@@ -33,6 +36,7 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.request.Fingerprints;
+import io.tidemark.store.txn.request.QuotedNumbers;
 import io.tidemark.store.txn.sequence.Leader.Reply;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowLimits;
@@ -44,6 +48,8 @@ import java.time.ZoneOffset;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -291,6 +297,24 @@ class ResendsTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "A request whose ID 0.1.0 forgot runs again once the upgrade is declared finished",
+      failsWith = "the resend's refusal")
+  void whatTheFirstReleaseForgotIsRefusedAfterTheDeclarationToo(@TempDir Path folder) {
+    try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
+      engine.raiseRequestFloor(System.currentTimeMillis() - 2 * DAY);
+    }
+    var resend = new Request(ANN, KEY, 0, new Operation.Inline(_ -> {}));
+
+    try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
+      store.finishUpgrade();
+      assertThat(catchThrowableOfType(TidemarkException.class, () -> store.execute(resend)))
+          .as("the resend's refusal")
+          .isNotNull();
+    }
+  }
+
+  @Test
   void anIdThatAHeaderWouldShortenIsNeitherRunNorCalledAbsentOrCancelled() {
     send("INV-1", 1);
     List<String> padded = List.of("INV-1   ", " INV-1", "INV-1\t");
@@ -331,6 +355,41 @@ class ResendsTest {
     assertThat(((Outcome.Refused) cancel("pay-1").outcome).error().version()).contains(ran);
   }
 
+  @Test
+  void aRequestThatRanInAnEarlierSpellingDoesNotRunInThePresentOne() {
+    Map.of("pay-1", "\"pay-1\"", "Müller-1", "Müller-1", "Müller-2", "\"Müller-2\"")
+        .forEach(
+            (id, header) -> {
+              TxId ran =
+                  storeAsAnEarlierReleaseDid(
+                      new Request(ANN, Bytes.wrap(header.getBytes(ISO_8859_1)), 0, call("pay", 1)));
+
+              assertThat(send(id, 1).outcome)
+                  .isInstanceOfSatisfying(
+                      Outcome.Refused.class,
+                      refused -> assertThat(refused.error().version()).contains(ran));
+              assertThat(lookUpError(id)).isEqualTo(ErrorCode.BAD_REQUEST);
+            });
+    assertThat(leader.get(MONEY, KEY)).isNull();
+  }
+
+  @Test
+  void quotesAroundNumbersMakeNoOtherRequestIfTheNodeDecidedAboutThem() {
+    Function<String, Bytes> json = text -> Bytes.utf8(text.replace('\'', '"'));
+    Function<Bytes, Request> pay = arguments -> request("r", new Operation.Call("pay", arguments));
+    TxId ran =
+        storeAsAnEarlierReleaseDid(
+            pay.apply(json.apply("{'id':'1','fee':2,'legs':[{'sum':5},{'sum':6}]}")));
+    Bytes resent = json.apply("{'id':'1','fee':2,'legs':[{'sum':'5'},{'sum':'6'}]}");
+    Bytes other = json.apply("{'id':'1','fee':2,'legs':[{'sum':'5'},{'sum':'7'}]}");
+
+    assertThat(leader.execute(pay.apply(QuotedNumbers.mark(resent))).outcome)
+        .isEqualTo(new Outcome.Applied(ran, Result.NONE, true));
+    assertThat(List.of(resent, QuotedNumbers.mark(other)))
+        .map(each -> code(leader.execute(pay.apply(each))))
+        .containsOnly(ErrorCode.REQUEST_ID_REUSED);
+  }
+
   private TxId storeAsAnEarlierReleaseDid(Request request) {
     var key = new StoredKey(RequestKeys.of(ANN.name(), RequestId.pack(request.requestId())));
     var envelope = new Envelope(0, ANN, "pay", Bytes.EMPTY, Fingerprints.of(request));
@@ -353,18 +412,14 @@ class ResendsTest {
     assertIsFound("INV-1   ", "INV-1", folder);
   }
 
-  /**
-   * To 0.1.0 these were two IDs. The store and the request are those of the test above. Only the
-   * declaration parts them.
-   */
   @Test
-  void aNewIdRunsThoughTheFirstReleaseRanOneThatDiffersByBlanks(@TempDir Path folder) {
-    var _ = paidUnderTheFirstRelease("INV-1   ", folder);
+  void andAfterTheUpgradeIsDeclaredFinished(@TempDir Path folder) {
+    TxId paid = paidUnderTheFirstRelease("INV-1   ", folder);
     Request request = request("INV-1", new Operation.Inline(_ -> {}));
+
     try (var store = EmbeddedStore.open(folder, EngineOptions.DEFAULT)) {
       store.finishUpgrade();
-      assertThat(store.execute(request).duplicate()).isFalse();
-      assertThat(store.execute(request).duplicate()).isTrue();
+      assertThatThrownBy(() -> store.execute(request)).hasMessageContaining("ran as " + paid);
     }
   }
 

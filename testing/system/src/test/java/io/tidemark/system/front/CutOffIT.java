@@ -14,6 +14,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.system.front.Https.Answer;
+import io.tidemark.system.operate.Shell;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
@@ -22,6 +23,7 @@ import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
 import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.Wait;
+import io.tidemark.wire.v1.WriteReply;
 import io.tidemark.wire.v1.WriteRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -188,6 +190,57 @@ class CutOffIT {
     rig.untilJudged(take -> judgeTokens(rig, "tokens-" + take));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aProgramThatMixesASessionAndUnaryCallsIsTold(boolean sessionHasToken, Rig rig)
+      throws Exception {
+    rig.untilJudged(
+        take -> judgeMixedCalls(rig, "mixed-" + sessionHasToken + take, sessionHasToken));
+  }
+
+  private static boolean judgeMixedCalls(Rig rig, String name, boolean sessionHasToken)
+      throws Exception {
+    String old = rig.leader();
+    Credential caller = rig.issue(name, Role.ADMIN);
+    List<Grpc> bare = List.of(rig.grpc(old, caller), rig.grpc(old, caller));
+    List<Grpc> named = List.of(bare.get(0).withToken("first"), bare.get(1).withToken("second"));
+    List<Grpc> sessions = sessionHasToken ? named : bare;
+    Request read = Request.newBuilder().setGet(SessionIT.get("mixed", "k")).build();
+    Request write =
+        Request.newBuilder()
+            .setWrite(SessionIT.put("mixed", "k", "v").setWait(Wait.WAIT_PENDING))
+            .build();
+    for (Grpc each : sessions) {
+      each.ask(read);
+    }
+
+    rig.cluster.network().partition(List.of(old));
+    WriteReply lost = sessions.get(0).ask(write).getWrite();
+    if (lost.getStatus() != Status.STATUS_PENDING) {
+      return false;
+    }
+    try {
+      named.get(1).stub().write(write.getWrite());
+    } catch (StatusRuntimeException refused) {
+      return false;
+    }
+    rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
+    rig.heal();
+
+    assertThatThrownBy(() -> named.get(0).stub().get(read.getGet()))
+        .hasMessageContaining("ABORTED");
+    assertThat(sessions.get(1).ask(read).getFailure().getCode()).isEqualTo("ROLLED_BACK");
+    if (sessionHasToken) {
+      Grpc anew = rig.grpc(old, caller).withToken("first");
+      assertThat(anew.ask(read).getFailure().getVersion()).isEqualTo(lost.getTxid());
+      assertThat(
+              anew.ask(ClientMessage.newBuilder().setNoticed(lost.getTxid()).addRequests(read))
+                  .hasGet())
+          .isTrue();
+    }
+    return true;
+  }
+
   /** All requests share one connection, as behind a proxy. */
   private static boolean judgeTokens(Rig rig, String name) throws Exception {
     String path = "/v1/kv/notices/" + name + "/k";
@@ -322,6 +375,20 @@ class CutOffIT {
   private static void assertTold(Answer answer, String lost) {
     assertThat(answer.text("error")).as(answer.body()).isEqualTo("ROLLED_BACK");
     assertThat(answer.text("txid")).isEqualTo(lost);
+  }
+
+  @Test
+  void recoverFailsIfItDoesNothingForNodesThatDoNotServe(Rig rig) throws Exception {
+    String apart = rig.follower();
+    rig.cluster.network().partition(List.of(apart));
+    await().atMost(PATIENCE).until(() -> !rig.cluster.nodes().awaitStatus(apart).getHasLease());
+
+    Shell.Result result =
+        new Shell(rig.cluster.folder().root())
+            .run("tidemark recover --dir . --no-heads --accept-risk " + apart);
+
+    assertThat(result.output()).contains("nothing was done");
+    assertThat(result.exitCode()).isOne();
   }
 
   @Test

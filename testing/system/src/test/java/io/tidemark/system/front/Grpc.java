@@ -1,9 +1,11 @@
 package io.tidemark.system.front;
 
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
+import io.grpc.stub.MetadataUtils;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.server.identity.Credential;
@@ -20,6 +22,7 @@ import javax.net.ssl.SSLException;
 /** The generated stubs on one node, with nothing of Tidemark's client in between. */
 final class Grpc implements AutoCloseable {
   private final ManagedChannel channel;
+  private final Metadata headers = new Metadata();
 
   /** A null credential presents no certificate. */
   Grpc(ClusterFile cluster, String node, Credential credential) throws SSLException {
@@ -36,24 +39,42 @@ final class Grpc implements AutoCloseable {
             .build();
   }
 
+  private Grpc(ManagedChannel channel) {
+    this.channel = channel;
+  }
+
+  /** The same connection, with a client token on every call. */
+  Grpc withToken(String token) {
+    var named = new Grpc(channel);
+    named.headers.put(Metadata.Key.of("tidemark-client", Metadata.ASCII_STRING_MARSHALLER), token);
+    return named;
+  }
+
   ManagedChannel channel() {
     return channel;
   }
 
   TidemarkGrpc.TidemarkBlockingStub stub() {
-    return TidemarkGrpc.newBlockingStub(channel).withDeadlineAfter(30, TimeUnit.SECONDS);
+    return TidemarkGrpc.newBlockingStub(channel)
+        .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
+        .withDeadlineAfter(30, TimeUnit.SECONDS);
   }
 
   BlockingClientCall<ClientMessage, ServerMessage> session() {
     return TidemarkGrpc.newBlockingV2Stub(channel)
+        .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers))
         .withDeadlineAfter(60, TimeUnit.SECONDS)
         .session();
   }
 
   /** Sends one request on a session of its own. */
   Reply ask(Request request) throws Exception {
+    return ask(ClientMessage.newBuilder().addRequests(request));
+  }
+
+  Reply ask(ClientMessage.Builder question) throws Exception {
     var session = session();
-    session.write(ClientMessage.newBuilder().addRequests(request).build());
+    session.write(question.build());
     session.halfClose();
     ServerMessage message = session.read();
     while (message.getRepliesCount() == 0) {

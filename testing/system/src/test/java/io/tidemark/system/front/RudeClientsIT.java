@@ -59,6 +59,20 @@ class RudeClientsIT {
   }
 
   @Test
+  void aBodyWithATransferCodingIsRefusedAndAChunkedOneIsStored() throws Exception {
+    for (String coding : List.of("gzip, chunked", "chunked")) {
+      Socket socket = rig.socket(node, rig.admin());
+      send(
+          socket,
+          "PUT /v1/kv/t/coded HTTP/1.1\r\nHost: n\r\nTransfer-Encoding: "
+              + coding
+              + "\r\n\r\n1\r\nx\r\n0\r\n\r\n");
+
+      assertThat(reader(socket).readLine()).contains(coding.equals("chunked") ? "200" : "400");
+    }
+  }
+
+  @Test
   void aPipelineIsReadOnlyAsFastAsItsRepliesAreTaken() throws Exception {
     int requests = 20_000;
     Credential piper = rig.member("piper");
