@@ -4,6 +4,7 @@ import com.google.common.io.MoreFiles;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.Json;
 import io.tidemark.server.founding.HistoryPin;
+import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.ReportActRequest;
@@ -41,7 +42,13 @@ public record UnreportedActs(Path clusterFolder) {
       throws IOException {
     add(act, details);
     var pin = new HistoryPin(clusterFolder);
-    if (!pin.isDamaged() && pin.read().filter(pinned -> pinned.pending() == null).isEmpty()) {
+    // A cluster that began before 0.3.0 has run although its folder may have no pin.
+    boolean hasRun =
+        pin.isDamaged()
+            || pin.read()
+                .map(pinned -> pinned.pending() == null)
+                .orElse(!CertificateAuthority.namesAKey(cluster.cluster()));
+    if (!hasRun) {
       return;
     }
     try (var nodes =
@@ -67,6 +74,14 @@ public record UnreportedActs(Path clusterFolder) {
         StandardOpenOption.CREATE_NEW,
         StandardOpenOption.SYNC);
     Files.move(draft, Path.of(draft + ".act"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Has a cluster that is restored from this one report them too. */
+  public void copyTo(Path successorFolder) throws IOException {
+    for (Path file : files()) {
+      Path folder = Files.createDirectories(successorFolder.resolve(FOLDER_NAME));
+      Files.copy(file, folder.resolve(file.getFileName()), StandardCopyOption.REPLACE_EXISTING);
+    }
   }
 
   public int count() throws IOException {

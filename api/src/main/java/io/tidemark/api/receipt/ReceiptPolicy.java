@@ -85,6 +85,14 @@ public record ReceiptPolicy(SignerSet signers, List<NoteKey> notaries, int notar
     return new ReceiptPolicy(signers, keys, quorum);
   }
 
+  /** This policy, with one more notary in its quorum. A listed notary only has its key replaced. */
+  public ReceiptPolicy alsoRequiring(NoteKey notary) {
+    List<NoteKey> keys = new ArrayList<>(notaries);
+    boolean wasListed = keys.removeIf(key -> key.name().equals(notary.name()));
+    keys.add(notary);
+    return withNotaries(keys, wasListed ? notaryQuorum : notaryQuorum + 1);
+  }
+
   public String text() {
     var text = new StringBuilder("# The keys that sign receipts, as a C2SP tlog-policy.\n");
     SignerSet.Cut cut = signers.cut();

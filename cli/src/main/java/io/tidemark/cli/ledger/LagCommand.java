@@ -34,8 +34,10 @@ final class LagCommand extends ClientCommand {
    * The slowest of a bank's open streams, or if it has none, the one that got furthest.
    *
    * @param streams how many are open
+   * @param atLeast whether it may be further behind than its node can tell
    */
-  record Lag(String bank, int streams, @Nullable TxId through, @Nullable Long behindS) {
+  record Lag(
+      String bank, int streams, @Nullable TxId through, @Nullable Long behindS, boolean atLeast) {
     static Lag of(String bank, List<EventReader> readers) {
       List<EventReader> open = readers.stream().filter(EventReader::getOpen).toList();
       Comparator<EventReader> byPlace = Comparator.comparing(each -> Wire.txId(each.getThrough()));
@@ -45,7 +47,8 @@ final class LagCommand extends ClientCommand {
           bank,
           open.size(),
           shown.map(reader -> Wire.txId(reader.getThrough())).orElse(null),
-          shown.map(reader -> reader.getBehindMs() / 1000).orElse(null));
+          shown.map(reader -> reader.getBehindMs() / 1000).orElse(null),
+          shown.filter(EventReader::getBehindAtLeast).isPresent());
     }
 
     List<String> row() {
@@ -53,7 +56,7 @@ final class LagCommand extends ClientCommand {
           bank,
           Integer.toString(streams),
           Objects.toString(through, "-"),
-          behindS == null ? "-" : behindS + " s");
+          behindS == null ? "-" : (atLeast ? "at least " : "") + behindS + " s");
     }
   }
 
@@ -61,7 +64,9 @@ final class LagCommand extends ClientCommand {
   protected Exit run() throws IOException {
     List<Lag> lags = new ArrayList<>();
     readersByBank().forEach((bank, readers) -> lags.add(Lag.of(bank, readers)));
-    lags.sort(Comparator.comparingLong(lag -> -Objects.requireNonNullElse(lag.behindS(), -1L)));
+    lags.sort(
+        Comparator.comparing((Lag lag) -> !lag.atLeast())
+            .thenComparingLong(lag -> -Objects.requireNonNullElse(lag.behindS(), -1L)));
     if (printsJson()) {
       lags.forEach(lag -> print(lag, () -> ""));
       return Exit.OK;

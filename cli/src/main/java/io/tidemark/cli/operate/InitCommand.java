@@ -4,6 +4,7 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.FolderKeyrings;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.RoundTrips;
+import io.tidemark.admin.UnreportedActs;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.config.ArchiveConfig;
@@ -271,6 +272,9 @@ public final class InitCommand implements Callable<Integer> {
         config = config.withWitness(like.witness());
       }
       configs.add(config);
+    }
+    if (from != null) {
+      new UnreportedActs(from).copyTo(folder);
     }
     var keyrings = new FolderKeyrings(cluster);
     keyrings.begin(from == null ? null : ClusterFolder.open(from));

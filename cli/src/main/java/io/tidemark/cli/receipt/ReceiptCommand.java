@@ -89,8 +89,8 @@ public final class ReceiptCommand {
       List<NoteKey> keys = notaries.stream().map(String::strip).map(NoteKey::parse).toList();
       ReceiptPolicy policy =
           pinned == null ? client().receipts().policy() : follow(ReceiptFiles.policy(pinned));
-      if (!keys.isEmpty()) {
-        policy = policy.withNotaries(keys, keys.size());
+      for (NoteKey key : keys) {
+        policy = policy.alsoRequiring(key);
       }
       String text =
           (quorum == null ? policy : policy.withNotaries(policy.notaries(), quorum)).text();

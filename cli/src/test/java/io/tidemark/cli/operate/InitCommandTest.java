@@ -3,11 +3,14 @@ package io.tidemark.cli.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.Inventory;
+import io.tidemark.admin.UnreportedActs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +42,22 @@ class InitCommandTest {
 
     assertThat(init("--dir", successor.toString(), "--from", old.toString())).isZero();
     assertThat(Inventory.read(successor).names()).containsExactly("a-1", "a-2");
+  }
+
+  @Test
+  void actsThatWaitForTheAuditTrailGoOnWaitingInASuccessor() throws IOException {
+    Path parent = withAnArchive();
+    assertThat(
+            new CommandLine(new CertCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute("--dir", parent.toString(), "issue", "late"))
+        .isZero();
+
+    assertThat(init("--dir", successor.toString(), "--from", parent.toString())).isZero();
+
+    List<String> reported = new ArrayList<>();
+    new UnreportedActs(successor).deliver((act, details) -> reported.add(act + details));
+    assertThat(reported).singleElement().asString().contains("cert_issue", "late");
   }
 
   @Test

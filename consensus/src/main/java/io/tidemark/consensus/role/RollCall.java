@@ -273,11 +273,11 @@ public final class RollCall implements RaftRole {
 
   private void call(long now) {
     Roll roll = rollSince(passBeganAt, now);
-    if (roll.absent().stream().allMatch(state::isGivenUp) && roll.yetToRemember().isEmpty()) {
+    boolean keepersVouch = keepersVouch(now);
+    if (keepersVouch
+        || (roll.absent().stream().allMatch(state::isGivenUp) && roll.yetToRemember().isEmpty())) {
       endPass(roll, now);
-    } else if (keepersVouch(now)) {
-      endPass(roll, now);
-      isVouchedFor = copy != null;
+      isVouchedFor = keepersVouch && copy != null;
     }
     if (copy == null && now - askedAt >= timing.heartbeat()) {
       askedAt = now;

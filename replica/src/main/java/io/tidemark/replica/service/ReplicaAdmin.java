@@ -1,6 +1,7 @@
 package io.tidemark.replica.service;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaAdmin {
   private static final long TRANSFER_NANOS = 10_000_000_000L;
 
-  private record Transfer(String to, long deadlineNanos, CompletableFuture<String> result) {}
+  private record Transfer(
+      String to, long term, long deadlineNanos, CompletableFuture<String> result) {}
 
   private final Replica replica;
   private final LongSupplier clock;
@@ -49,7 +51,12 @@ final class ReplicaAdmin {
       throw TidemarkException.unavailable(
           to + " is not a voter that is reachable and confirmed, or it is stopping");
     }
-    transfer = new Transfer(to, clock.getAsLong() + TRANSFER_NANOS, new CompletableFuture<>());
+    transfer =
+        new Transfer(
+            to,
+            replica.replicaStatus().term(),
+            clock.getAsLong() + TRANSFER_NANOS,
+            new CompletableFuture<>());
     return transfer.result();
   }
 
@@ -66,10 +73,15 @@ final class ReplicaAdmin {
       running.result().complete(running.to());
     } else if (clock.getAsLong() > running.deadlineNanos()) {
       transfer = null;
+      String failure = running.to() + " did not take over in ten seconds";
       running
           .result()
           .completeExceptionally(
-              TidemarkException.unavailable(running.to() + " did not take over in ten seconds"));
+              replicaStatus.leading() && replicaStatus.term() == running.term()
+                  ? TidemarkException.unavailable(failure)
+                  : new TidemarkException(
+                      ErrorCode.UNKNOWN,
+                      failure + ", but the leader has stepped down; see who leads now"));
     }
   }
 

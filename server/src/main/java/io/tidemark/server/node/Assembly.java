@@ -194,6 +194,7 @@ final class Assembly implements AutoCloseable {
       var installation = new Installation(storage, store, core, disks.betweenDrains());
       repair = new Repair(config, storage, transfers, installation);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
+      placing.judgeBy(() -> replica.replicaStatus().terms());
       peers
           .dismissals()
           .exchangeHeads(

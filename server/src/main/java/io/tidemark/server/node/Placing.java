@@ -4,6 +4,7 @@ import com.google.protobuf.StringValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.host.LeadPreference;
+import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
@@ -18,6 +19,7 @@ import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +36,7 @@ final class Placing {
   private final KnownAddresses addresses;
   private final Messages<StringValue> messages;
   private final Supplier<NodeConfig> config;
+  private volatile Predicate<TxId> isLost = _ -> false;
   private volatile Placement placement = Placement.NONE;
   private volatile LeadPreference preference = LeadPreference.NONE;
 
@@ -45,7 +48,18 @@ final class Placing {
         peers.open(
             Topic.ADDRESSES,
             StringValue.parser(),
-            (_, said) -> addresses.offer(Edition.parse(said.getValue())));
+            (_, said) -> hear(Edition.parse(said.getValue())));
+  }
+
+  /** From now on, no edition counts that this history calls lost. */
+  void judgeBy(Supplier<TermHistory> terms) {
+    isLost = id -> terms.get().isLost(id);
+  }
+
+  private void hear(Edition edition) {
+    if (!isLost.test(edition.written())) {
+      addresses.offer(edition);
+    }
   }
 
   Placement placement() {
@@ -63,7 +77,9 @@ final class Placing {
       preference = placement.preferenceAmong(config.get().members());
       AddressBook book = NodeRegister.addresses(committed);
       if (!book.equals(addresses.newest().book())) {
-        addresses.offer(new Edition(NodeRegister.writerOfAddresses(committed), book));
+        var own = new Edition(NodeRegister.writerOfAddresses(committed), book);
+        addresses.offer(own);
+        addresses.replaceIfLost(isLost, own);
       }
     } catch (TidemarkException | EngineException e) {
       LOG.debug("The register of nodes will be read again: {}", e.getMessage());

@@ -1,6 +1,5 @@
 package io.tidemark.server.node;
 
-import io.tidemark.api.TxId;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
@@ -14,24 +13,19 @@ import java.util.List;
  * when it replaces a damaged one, and a node that falls behind finds the log that it needs.
  */
 final class SharedPins {
-  private final History history;
-  private final Messages<Peer.Id> messages;
+  private final PinHolds holds;
+  private final Messages<Peer.Pinned> messages;
 
   SharedPins(Peers peers, History history) {
-    this.history = history;
-    this.messages = peers.open(Topic.PINS, Peer.Id.parser(), this::hear);
+    holds = new PinHolds(history);
+    messages = peers.open(Topic.PINS, Peer.Pinned.parser(), holds::hear);
   }
 
   /** Call it every few seconds. */
   void tell(List<NodeConfig.Member> peers) {
-    TxId oldest = history.oldestOfCallers().orElse(TxId.ZERO);
-    var id = Peer.Id.newBuilder().setTerm(oldest.term()).setSeqno(oldest.seqno()).build();
-    for (NodeConfig.Member peer : peers) {
-      messages.send(peer.name(), id);
+    if (!peers.isEmpty()) {
+      Peer.Pinned message = holds.nextMessage();
+      peers.forEach(peer -> messages.send(peer.name(), message));
     }
-  }
-
-  private void hear(String peer, Peer.Id id) {
-    history.holdFor(peer, id.getSeqno() == 0 ? null : new TxId(id.getTerm(), id.getSeqno()));
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.meta.MetaFile;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 
 /**
  * The newest {@link AddressBook} that this node has seen, in its own state or from a peer. It is
@@ -31,6 +32,7 @@ public final class KnownAddresses {
   private final MetaFile<Edition> file;
   private final AtomicReference<Edition> newest;
   private final Runnable onChange;
+  private volatile boolean wasReplaced;
 
   /** {@code onChange} is called on the thread that brings a newer edition, and must be quick. */
   public KnownAddresses(Disk dataFolder, Runnable onChange) {
@@ -52,10 +54,19 @@ public final class KnownAddresses {
     }
   }
 
+  /** Goes back to the state's own edition if a recovery has given up the newest. */
+  public void replaceIfLost(Predicate<TxId> isLost, Edition kept) {
+    Edition known = newest();
+    if (isLost.test(known.written()) && newest.compareAndSet(known, kept)) {
+      wasReplaced = true;
+      onChange.run();
+    }
+  }
+
   /** Writes the file if there is anything new. */
   public void save() {
     Edition now = newest();
-    if (!now.written().equals(TxId.ZERO)) {
+    if (wasReplaced || !now.written().equals(TxId.ZERO)) {
       file.tryUpdate(now);
     }
   }

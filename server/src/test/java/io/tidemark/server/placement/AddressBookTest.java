@@ -68,6 +68,22 @@ class AddressBookTest {
     assertThat(after.newest()).isEqualTo(newer);
   }
 
+  @Test
+  void anEditionThatARecoveryGaveUpIsDroppedForGood(@TempDir Path data) {
+    var lost = new Edition(new TxId(2, 5), book(at("c", 4, "c1")));
+    var kept = new Edition(TxId.ZERO, AddressBook.EMPTY);
+    var known = new KnownAddresses(new FileDisk(data), () -> {});
+    known.offer(lost);
+    known.save();
+    known.replaceIfLost(_ -> false, kept);
+    assertThat(known.newest()).isEqualTo(lost);
+
+    known.replaceIfLost(lost.written()::equals, kept);
+    known.save();
+
+    assertThat(new KnownAddresses(new FileDisk(data), () -> {}).newest()).isEqualTo(kept);
+  }
+
   private static Stream<String> hosts(AddressBook book) {
     return book.applyTo(FILE_OF_A).members().stream().map(member -> member.peer().host());
   }

@@ -4,6 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.sim.Bank.Kind;
@@ -57,6 +59,23 @@ class HandOverTest {
     s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
 
     assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
+  }
+
+  @Test
+  void aTransferThatEndsTheLeadersTermAndThenFailsIsNotCalledRefused() {
+    var s = new Scenario(3);
+    Machine old = s.leader();
+    s.run(ofSeconds(2));
+    Machine next = s.allBut(old).getFirst();
+
+    var transfer = old.running().service().transferLeadership(next.name());
+    s.await("it steps down", () -> !old.running().replicaStatus().leading());
+    next.kill();
+    s.await("the answer", transfer::isDone);
+
+    assertThat(transfer.exceptionNow())
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNKNOWN));
   }
 
   /** The leader runs calls that scan, and runs plain ones again if they have lost a race. */

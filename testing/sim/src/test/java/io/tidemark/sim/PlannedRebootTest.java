@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.history.ArchiveEvidence;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +39,26 @@ class PlannedRebootTest {
 
     s.healAndSettle();
     s.assertEverywhere(first, TxStatus.COMMITTED);
+  }
+
+  @Test
+  void theAbsentMembersReturnDoesNotMakeItWaitForTheArchive() {
+    var s = new Scenario(3);
+    Machine rebooted = s.machine("central-1");
+    Machine nearerThanTheKeeper = s.machine("east-1");
+    nearerThanTheKeeper.powerOff();
+    s.commit(s.leaderAmong(s.allBut(nearerThanTheKeeper)));
+    var down = new ArchiveEvidence(ArchiveEvidence.State.NOT_REACHED, List.of(), "it is down");
+    s.cluster.machines().forEach(machine -> machine.setArchive(down));
+    stopCleanly(s, rebooted);
+    rebooted.powerOff();
+
+    nearerThanTheKeeper.start();
+    s.run(ofSeconds(1));
+    rebooted.start();
+
+    s.await("it serves", () -> rebooted.running().replicaStatus().serving());
+    s.commit(s.leader());
   }
 
   @ParameterizedTest

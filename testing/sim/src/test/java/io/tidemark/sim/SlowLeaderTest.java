@@ -4,12 +4,14 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxStatus;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader that works, but slowly, hands over to a member that is not slow, and loses no write. */
@@ -26,9 +28,13 @@ class SlowLeaderTest {
   }
 
   private static void writeSteadily(Scenario s, Machine at) {
+    writeSteadily(s, at, 1);
+  }
+
+  private static void writeSteadily(Scenario s, Machine at, int gapMillis) {
     var move = s.clients.newMove().as(false, 0, Bank.Kind.PLAIN);
     var _ = s.clients.write(at.running(), List.of(move));
-    s.world.after(World.MS, () -> writeSteadily(s, at));
+    s.world.after(gapMillis * World.MS, () -> writeSteadily(s, at, gapMillis));
   }
 
   /** From now on its process runs for 20 ms in every 100. */
@@ -61,17 +67,30 @@ class SlowLeaderTest {
 
   @Test
   void aLeaderWhoseLinkCollapsesHandsOverBeforeItHasABacklog() {
+    assertHandsOver(1, 10_000, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 2", "8000, 3"})
+  @KnownIssue(
+      value = "under light traffic, a leader whose link collapses keeps the lead for seconds",
+      failsWith = "the time to the hand-over")
+  void itDoesSoUnderLightTrafficToo(int bytesPerSecond, int limitSeconds) {
+    assertHandsOver(5, bytesPerSecond, limitSeconds);
+  }
+
+  private static void assertHandsOver(int writeGapMillis, int bytesPerSecond, int limitSeconds) {
     var s = new Scenario(7);
     s.run(ofSeconds(5));
     Machine old = s.leader();
-    writeSteadily(s, s.allBut(old).getFirst());
+    writeSteadily(s, s.allBut(old).getFirst(), writeGapMillis);
     s.run(ofSeconds(5));
 
-    s.network.between(List.of(old), s.allBut(old), link -> link.throttle(10_000));
+    s.network.between(List.of(old), s.allBut(old), link -> link.throttle(bytesPerSecond));
     Duration took =
         s.await("another leader", () -> s.allBut(old).stream().anyMatch(Scenario::inOffice));
 
-    assertThat(took).isLessThan(ofSeconds(2));
+    assertThat(took).as("the time to the hand-over").isLessThan(ofSeconds(limitSeconds));
     s.run(ofSeconds(2));
     assertThat(s.clients.attempts()).extracting(Attempt::status).doesNotContain(TxStatus.INVALID);
   }

@@ -85,6 +85,7 @@ public final class EventReaders {
         .setOpen(isOpen)
         .setThrough(Wire.version(position.id()))
         .setBehindMs(Duration.ofNanos(behindNanos).toMillis())
+        .setBehindAtLeast(commitNanos.floorKey(position.passedSeqno()) == null)
         .build();
   }
 

@@ -29,6 +29,19 @@ class EventReadersTest {
     assertThat(shownTo(new Principal("live", Role.MEMBER))).containsExactly("live true 0");
   }
 
+  @Test
+  void aLagThatBeganBeforeTheNodeStartedIsMarkedAsALowerBound() {
+    readers.noteCommitted(500);
+    seconds = 6;
+    var _ = takeOnePage("live", "1.500");
+    var _ = takeOnePage("slow", "1.105");
+
+    assertThat(readers.shownTo(new Principal("ops", Role.OPERATOR)))
+        .filteredOn(each -> each.getBehindAtLeast())
+        .map(each -> each.getName() + " " + each.getBehindMs())
+        .containsExactly("slow 6000");
+  }
+
   private Stream<String> shownTo(Principal caller) {
     return readers.shownTo(caller).stream()
         .map(each -> each.getName() + " " + each.getOpen() + " " + each.getBehindMs());

@@ -11,6 +11,7 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
+import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.api.receipt.ProvedRow;
 import io.tidemark.api.receipt.Receipt;
 import io.tidemark.api.receipt.ReceiptPolicy;
@@ -183,6 +184,13 @@ class ReceiptsIT {
         shell.eventually("tidemark scan --dir c sys.tree", "hand-over/%06d".formatted(before + 1));
       }
       save("second", "tidemark receipt policy --dir c --timeout 60 --after first");
+      NoteKey added = NoteKey.notary("exchange", Bytes.wrap(new byte[32]));
+      save("wider", "tidemark receipt policy --dir c --after second --notary " + added);
+      ReceiptPolicy wider = ReceiptPolicy.parse(read("wider"));
+      assertThat(wider.notaries())
+          .map(NoteKey::holder)
+          .containsExactlyInAnyOrder("regulator", "exchange");
+      assertThat(wider.notaryQuorum()).isEqualTo(2);
       shell.ok("tidemark backup --dir c saved");
       lost = pay(north, 2).id();
       save("unnotarised", "tidemark receipt get --dir c " + lost);
