@@ -4,14 +4,20 @@ import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.FolderKeyrings;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.archive.ArchiveMove;
 import io.tidemark.server.archive.AtOnce;
+import io.tidemark.server.archive.Heir;
+import io.tidemark.server.archive.OldPlaces;
+import io.tidemark.server.archive.OldPlaces.Lead;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.wire.Wire;
@@ -22,10 +28,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +49,9 @@ final class ArchiveMoveCommand extends ClientCommand {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final int MOST_POLLS = 240;
 
+  /** A node that cannot be asked gets this long to see that the old place has been left. */
+  private static final Duration TIME_FOR_THE_SILENT = Duration.ofSeconds(10);
+
   @Parameters(paramLabel = "URL", description = "file:///FOLDER or s3://BUCKET/PREFIX.")
   URI url = URI.create("");
 
@@ -57,6 +66,9 @@ final class ArchiveMoveCommand extends ClientCommand {
       description = "Copy nothing, and give up the rows that have retired to the present archive.")
   boolean isLost;
 
+  /** Why no node has answered, if none has. */
+  private String silence = "";
+
   private record Moved(URI url, long copied, List<String> damaged, List<String> toRestart) {}
 
   @Override
@@ -69,9 +81,17 @@ final class ArchiveMoveCommand extends ClientCommand {
     NodeConfig config = configs.getFirst();
     Path key = folder.root().resolve("certs").resolve(ArchiveKey.FILE_NAME);
     var fresh = new ArchiveConfig(url, key);
-    ArchiveConfig source = from != null ? new ArchiveConfig(from, key) : config.archive();
-    Collection<NodeStatus> nodes = nodeStatuses();
-    requireKnownUrls(nodes, source);
+    Heir archives = Heir.of(config, fresh);
+    URI filed = config.archive() == null ? null : config.archive().url();
+    Collection<NodeStatus> nodes = answeringNodes();
+    nodes.forEach(ArchiveMoveCommand::requireMayMove);
+    Optional<NodeStatus> newest =
+        nodes.stream().max(Comparator.comparing(node -> Wire.txId(node.getDurable())));
+    ArchiveMove.Cluster cluster =
+        newest.isPresent()
+            ? describe(newest.get())
+            : ofInterruptedMove(archives, from != null ? from : filed);
+
     if (Files.notExists(key) && nodes.stream().noneMatch(NodeStatus::hasArchive)) {
       new FolderKeyrings(folder).beginArchive();
     }
@@ -79,23 +99,17 @@ final class ArchiveMoveCommand extends ClientCommand {
 
     Archive target = Archive.open(url, key, config);
     try (var _ = target.store();
+        var olds = new OldPlaces(archives.places(), url);
         var helpers = Executors.newCachedThreadPool()) {
-      NodeStatus newest =
-          Collections.max(nodes, Comparator.comparing(node -> Wire.txId(node.getDurable())));
-      var move = new ArchiveMove(target, describe(newest), AtOnce.withinHeap(helpers), remarks());
-      long lostThrough = isLost ? newest.getDurable().getSeqno() : 0;
-      if (source == null) {
-        move.begin(lostThrough);
+      addOldPlaces(olds, nodes, filed);
+      var move = new ArchiveMove(target, cluster, AtOnce.withinHeap(helpers), remarks());
+      if (isLost) {
+        move.begin(olds, newest.orElseThrow().getDurable().getSeqno(), haveCompared(nodes));
       } else {
-        Archive old = Archive.open(source.url(), key, config);
-        try (var _ = old.store()) {
-          if (isLost) {
-            move.begin(lostThrough);
-            abandon(move, old);
-          } else {
-            move.from(old, url, this::awaitNoOtherWriter);
-          }
-        }
+        move.from(olds, () -> awaitNoOtherWriter(configs.size()));
+      }
+      for (String place : olds.unmarked()) {
+        remark("An old place could not be marked as moved, so never restore to its end: " + place);
       }
       for (NodeConfig node : configs) {
         ArchiveConfig before =
@@ -113,24 +127,63 @@ final class ArchiveMoveCommand extends ClientCommand {
     }
   }
 
-  /**
-   * The folder may be an old copy, and what the nodes have archived elsewhere would be left behind.
-   */
-  private void requireKnownUrls(Collection<NodeStatus> nodes, @Nullable ArchiveConfig source) {
-    for (NodeStatus node : nodes) {
-      String used = node.getArchive().getUrl();
-      if (node.getHistory().isEmpty() && node.getDurable().getSeqno() > 0) {
-        throw new IllegalArgumentException(
-            node.getNode() + " runs an earlier release, or awaits its founding; finish that first");
-      }
-      if (!isLost
-          && node.hasArchive()
-          && !hasNewUrl(node)
-          && (source == null || !used.equals(source.url().toString()))) {
-        throw new IllegalArgumentException(
-            "%s archives to %s; give that URL as --from".formatted(node.getNode(), used));
-      }
+  /** The folder may be an old copy, or may name a place that the nodes have yet to be given. */
+  private void addOldPlaces(OldPlaces olds, Collection<NodeStatus> nodes, @Nullable URI filed)
+      throws IOException {
+    List<NodeStatus> elsewhere =
+        nodes.stream().filter(node -> node.hasArchive() && !hasNewUrl(node)).toList();
+    for (NodeStatus node : elsewhere) {
+      olds.add(URI.create(node.getArchive().getUrl()), Lead.IN_USE);
     }
+    if (from != null) {
+      olds.add(from, from.equals(filed) ? Lead.IN_USE : Lead.ASKED_FOR);
+    }
+    if (filed != null) {
+      olds.add(filed, from == null && elsewhere.isEmpty() ? Lead.IN_USE : Lead.INTENDED);
+    }
+  }
+
+  private Collection<NodeStatus> answeringNodes() throws IOException {
+    try {
+      return nodeStatuses();
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.UNAVAILABLE) {
+        throw e;
+      }
+      silence = String.valueOf(e.getMessage());
+      return List.of();
+    }
+  }
+
+  private static boolean haveCompared(Collection<NodeStatus> nodes) {
+    return nodes.stream().anyMatch(node -> node.getArchive().getWrites())
+        && nodes.stream().noneMatch(node -> node.hasStop() || node.getArchive().getAhead());
+  }
+
+  private static void requireMayMove(NodeStatus node) {
+    if (node.getHistory().isEmpty() && node.getDurable().getSeqno() > 0) {
+      throw new IllegalArgumentException(
+          node.getNode() + " runs an earlier release, or awaits its founding; finish that first");
+    }
+    if (node.getStop().getKind().equals(Stop.Kind.TAKEN_OVER.name())) {
+      throw new IllegalArgumentException(
+          "this cluster has been replaced, so it gets no other archive: "
+              + node.getStop().getReason());
+    }
+  }
+
+  /** Once the old place is marked, the move must be able to end even if every node is lost. */
+  private ArchiveMove.Cluster ofInterruptedMove(Heir archives, @Nullable URI source)
+      throws IOException {
+    Optional<ArchiveMove.Cluster> cluster =
+        source == null || isLost
+            ? Optional.empty()
+            : archives.visit(source, old -> ArchiveMove.Cluster.thatLeft(old, url));
+    return cluster.orElseThrow(
+        () ->
+            TidemarkException.unavailable(
+                silence
+                    + ". Without a node, only a move that has marked the old place can be ended"));
   }
 
   private ArchiveMove.Cluster describe(NodeStatus node) throws IOException {
@@ -146,24 +199,18 @@ final class ArchiveMoveCommand extends ClientCommand {
             : Wire.txId(node.getAncestorsList().getLast().getCutAt()));
   }
 
-  private void abandon(ArchiveMove move, Archive old) {
-    try {
-      move.abandon(old, url);
-    } catch (IOException e) {
-      remark(
-          "The old place could not be marked as moved, so never restore to its end: "
-              + e.getMessage());
-    }
-  }
-
-  private void awaitNoOtherWriter() throws IOException {
+  private void awaitNoOtherWriter(int members) throws IOException {
     for (int polls = 1; ; polls++) {
+      Collection<NodeStatus> nodes = answeringNodes();
       List<String> writers =
-          nodeStatuses().stream()
+          nodes.stream()
               .filter(node -> node.getArchive().getWrites() && !hasNewUrl(node))
               .map(NodeStatus::getNode)
               .toList();
       if (writers.isEmpty()) {
+        if (nodes.size() < members) {
+          Uninterruptibles.sleepUninterruptibly(TIME_FOR_THE_SILENT);
+        }
         return;
       }
       if (polls == MOST_POLLS) {

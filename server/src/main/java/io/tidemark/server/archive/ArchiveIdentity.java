@@ -35,7 +35,10 @@ record ArchiveIdentity(List<Entry> records, List<Entry> unproved, List<Entry> do
     TAKEOVER("[0-9]{1,18}-[0-9]{1,18}\\.[0-9]{1,18}"),
     /** It has been recovered. The value is that of an {@link Epochs.Recovery}. */
     RECOVERY("[0-9]{1,15}-[0-9]{1,18}\\.[0-9]{1,18}-[0-9]{1,18}"),
-    /** It has moved on to the URL in the object. The value is that URL's hash. */
+    /**
+     * It has moved on to the URL in the object. The value is that of the move's {@link #ARRIVING},
+     * or the URL's hash.
+     */
     LEFT("[0-9a-f]{64}"),
     /** It is moving here, until it has a {@link #HISTORY} record. The value is random. */
     ARRIVING("[0-9a-f]{64}"),

@@ -5,15 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.server.archive.ArchiveIdentity.Kind;
+import io.tidemark.server.archive.ObjectCopier.Pass;
+import io.tidemark.server.archive.OldPlaces.Lead;
+import io.tidemark.server.archive.OldPlaces.Place;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -22,6 +21,9 @@ import java.util.function.Predicate;
  * Gives a running cluster an archive in a new place, on an administrator's order. The new place
  * gets its identity last, so no node uses it while it lacks retired rows. A move that fails can be
  * run again, and goes on where it stopped.
+ *
+ * <p>A move does not judge commits. It copies them all, so that the nodes meet in the new place
+ * whatever would have stopped them in the old. And it marks all the {@link OldPlaces} as left.
  */
 public final class ArchiveMove {
   /**
@@ -30,104 +32,153 @@ public final class ArchiveMove {
    * @param firstTerm the term of its restore's mark, or 0 if that is unknown or it is no successor
    * @param restored the last ID that its restore kept
    */
-  public record Cluster(HistoryId history, long firstTerm, TxId restored) {}
+  public record Cluster(HistoryId history, long firstTerm, TxId restored) {
+    /** The cluster that has left a place for this URL. Such a move can be ended without a node. */
+    public static Optional<Cluster> thatLeft(Archive place, URI newUrl) throws IOException {
+      ArchiveIdentity identity = ArchiveIdentity.read(place);
+      return new Succession(place, identity).nextPlaces().contains(newUrl)
+          ? identity.historyOf(place.incarnation()).map(id -> new Cluster(id, 0, TxId.ZERO))
+          : Optional.empty();
+    }
+  }
 
   /** Waits until no node writes to the old place any more. */
   public interface Pause {
     void await() throws IOException;
   }
 
-  private enum Outcome {
-    COPIED,
-    NOT_NEEDED,
-    DAMAGED
-  }
-
-  /**
-   * The only folders that are not copied. The new place gets its own claim and identity, a spare is
-   * copied under the name that it stands in for, and a token is of no use afterwards.
-   */
-  private static final Set<String> NOT_COPIED = Set.of("key", "identity", "spare", "tokens");
-
-  /** These vouch for other objects, and so are copied after them. */
-  private static final List<String> COPIED_LAST = List.of("state", "checked", "index");
-
   private final Archive target;
   private final Cluster cluster;
-  private final AtOnce atOnce;
-  private final Consumer<String> progress;
-  private final Set<String> damaged = new TreeSet<>();
+  private final ObjectCopier copier;
   private final String attempt;
-  private long copied;
-
-  /** Whether all that the new place had of the old one's has been read there, and is whole. */
-  private boolean hasReadTarget;
 
   /** Contacts nothing yet. The progress is told of each object. */
   public ArchiveMove(Archive target, Cluster cluster, AtOnce atOnce, Consumer<String> progress) {
     this.target = target;
     this.cluster = cluster;
-    this.atOnce = atOnce;
-    this.progress = progress;
+    copier = new ObjectCopier(target, atOnce, progress);
     attempt = target.key().nameOf(UUID.randomUUID().toString().getBytes(UTF_8));
   }
 
   /** The number of objects that have been copied. */
   public long copied() {
-    return copied;
+    return copier.copied();
   }
 
   /** The objects of the old place that are damaged, and so were left out. */
   public List<String> damaged() {
-    return List.copyOf(damaged);
+    return copier.damaged();
   }
 
   /**
-   * Begins an archive with nothing in it.
+   * Begins an archive with nothing in it, and marks the old places that can be reached as left.
    *
    * @param lostThrough the rows that have retired through this sequence number are given up
+   * @param isCompared whether the nodes reach their archive, and lack none of its commits
    */
-  public void begin(long lostThrough) throws IOException {
+  public void begin(OldPlaces olds, long lostThrough, boolean isCompared) throws IOException {
+    requireFreeTarget();
+    List<Place> own = new ArrayList<>();
+    for (Place place : olds.find(true)) {
+      if (isOwn(place.archive())) {
+        Succession succession = Succession.of(place.archive());
+        requireNoSuccessor(succession);
+        if (!isCompared && !succession.nextPlaces().contains(olds.newUrl())) {
+          throw new IOException(
+              ("%s can be read from here, and may hold commits that the nodes lack. Move it without"
+                      + " --lost, or let the nodes reach it first")
+                  .formatted(place.url()));
+        }
+        own.add(place);
+      }
+    }
     announce();
     if (lostThrough > 0) {
       ArchiveIdentity.giveUpThrough(target, lostThrough);
     }
     finish();
+    for (Place place : own.reversed()) {
+      try {
+        if (!isTheTarget(place.archive())) {
+          copyRecords(place.archive(), record -> record.kind() == Kind.FORKED);
+          Succession.of(place.archive()).leaveFor(olds.newUrl(), attempt);
+        }
+      } catch (IOException e) {
+        olds.noteUnmarked(place, e);
+      }
+    }
   }
 
   /**
-   * Copies an archive. If it is the cluster's own and not a parent's, the nodes then stop writing
-   * to it, and keep their logs until they are given the new URL.
+   * Copies the old places. The nodes then stop writing to them, and keep their logs until they are
+   * given the new URL. A parent's archive and a mirror of the new place are only read.
    */
-  public void from(Archive source, URI newUrl, Pause pause) throws IOException {
-    if (!KeyClaim.holds(source)) {
-      throw new IOException(
-          "the old place has no archive of this cluster. Mount it; or if it is gone for good, give --lost");
+  public void from(OldPlaces olds, Pause pause) throws IOException {
+    requireFreeTarget();
+    List<Archive> sources = new ArrayList<>();
+    List<Archive> toLeave = new ArrayList<>();
+    for (Place place : olds.find(false)) {
+      Archive old = place.archive();
+      Succession succession = Succession.of(old);
+      boolean isOwn = isOwn(old);
+      if (isOwn) {
+        requireNoSuccessor(succession);
+      } else if (place.lead() == Lead.INTENDED) {
+        continue;
+      } else if (old.incarnation() == 0) {
+        throw new IOException("the old place has nothing of history " + cluster.history);
+      }
+      if (place.lead() != Lead.INTENDED || !succession.hasLeft()) {
+        sources.add(old);
+        if (isOwn && !(place.lead() == Lead.ASKED_FOR && mirrorsTheTarget(old))) {
+          toLeave.add(old);
+        }
+      }
     }
-    announce();
-    ArchiveIdentity old = ArchiveIdentity.read(source);
-    if (isTheTarget(old)) {
-      finish();
+    if (!toLeave.isEmpty() || !hasIdentity()) {
+      announce();
+    }
+    for (Archive old : List.copyOf(sources)) {
+      if (isTheTarget(old)) {
+        sources.remove(old);
+        toLeave.remove(old);
+      } else {
+        copier.copyAll(old, isOwn(old), Pass.READING);
+      }
+    }
+    leave(toLeave, olds.newUrl(), pause);
+    finishWithRecordsOf(sources);
+  }
+
+  /** The furthest place goes first, as it is found only through the others' earlier records. */
+  private void leave(List<Archive> places, URI newUrl, Pause pause) throws IOException {
+    if (places.isEmpty()) {
       return;
     }
-    boolean isOwn = isOwn(source, old);
-    if (isOwn) {
-      requireNoSuccessor(new Succession(source, old));
-    } else if (source.incarnation() == 0) {
-      throw new IOException("the old place has nothing of history " + cluster.history);
+    for (Archive old : places.reversed()) {
+      Succession succession = Succession.of(old);
+      requireNoSuccessor(succession);
+      succession.leaveFor(newUrl, attempt);
     }
-    copyAll(source, isOwn);
-    if (isOwn) {
-      new Succession(source, old).leaveFor(newUrl);
-      pause.await();
-      hasReadTarget = true;
-      copyAll(source, true);
+    pause.await();
+    for (Archive old : places) {
+      copier.copyAll(old, true, Pass.BY_NAME);
+      requireNoSuccessor(Succession.of(old));
     }
-    copyRecords(source, old, record -> isCopiedFirst(record, isOwn));
+  }
+
+  private void finishWithRecordsOf(List<Archive> sources) throws IOException {
+    for (Archive source : sources) {
+      boolean isOwn = isOwn(source);
+      copyRecords(source, record -> isCopiedFirst(record, isOwn));
+    }
     finish();
-    copyRecords(source, old, record -> isOwn && record.kind() == Kind.TAKEOVER);
+    for (Archive source : sources) {
+      boolean isOwn = isOwn(source);
+      copyRecords(source, record -> isOwn && record.kind() == Kind.TAKEOVER);
+    }
     // The parents' objects in the new place are copies, which no other cluster uses.
-    if (cluster.firstTerm > 0) {
+    if (cluster.firstTerm > 0 && !sources.isEmpty()) {
       Succession.of(target)
           .takeOver(cluster.firstTerm, cluster.restored, System.currentTimeMillis());
     }
@@ -144,53 +195,66 @@ public final class ArchiveMove {
     };
   }
 
-  private void copyRecords(
-      Archive source, ArchiveIdentity old, Predicate<ArchiveIdentity.Entry> isWanted)
+  private void copyRecords(Archive source, Predicate<ArchiveIdentity.Entry> isWanted)
       throws IOException {
     List<ArchiveIdentity.Entry> present = ArchiveIdentity.read(target).records();
-    for (ArchiveIdentity.Entry record : old.records()) {
+    for (ArchiveIdentity.Entry record : ArchiveIdentity.read(source).records()) {
       if (isWanted.test(record) && !present.contains(record)) {
         record.putInto(target, contentOf(source, record));
       }
     }
   }
 
-  /**
-   * After {@link #begin}, marks a place that was given up as moved, so that no restore takes it for
-   * current. It does nothing if that place is empty, or is the new one.
-   */
-  public void abandon(Archive source, URI newUrl) throws IOException {
-    ArchiveIdentity old = ArchiveIdentity.read(source);
-    if (!isTheTarget(old) && isOwn(source, old)) {
-      new Succession(source, old).leaveFor(newUrl);
-    }
-  }
-
   /** Two URLs may name one place. */
-  private boolean isTheTarget(ArchiveIdentity other) {
-    return other.all(Kind.ARRIVING).stream().anyMatch(move -> move.value().equals(attempt));
+  private boolean isTheTarget(Archive other) throws IOException {
+    return movesTo(other).contains(attempt);
   }
 
-  private boolean isOwn(Archive place, ArchiveIdentity identity) throws IOException {
+  /**
+   * No move copies the records of arrivals. So a place that the cluster has left lacks those of the
+   * target, and a mirror of the target has them.
+   */
+  private boolean mirrorsTheTarget(Archive other) throws IOException {
+    return hasIdentity() && movesTo(other).containsAll(movesTo(target));
+  }
+
+  private static List<String> movesTo(Archive place) throws IOException {
+    return ArchiveIdentity.read(place).all(Kind.ARRIVING).stream()
+        .map(ArchiveIdentity.Entry::value)
+        .toList();
+  }
+
+  private boolean hasIdentity() throws IOException {
+    return ArchiveIdentity.read(target).historyOf(target.incarnation()).isPresent();
+  }
+
+  private boolean isOwn(Archive place) throws IOException {
+    ArchiveIdentity identity = ArchiveIdentity.read(place);
     Optional<HistoryId> owner = identity.historyOf(place.incarnation());
-    return owner.isPresent() ? owner.get().equals(cluster.history) : place.lastSpan().isPresent();
+    return owner.isPresent()
+        ? owner.get().equals(cluster.history)
+        : new Succession(place, identity).isRecorded(cluster.firstTerm)
+            || place.lastSpan().isPresent();
   }
 
-  /** Refuses a place that another history uses, and else marks it as being filled. */
-  private void announce() throws IOException {
+  private void requireFreeTarget() throws IOException {
     target.store().create();
     ArchiveIdentity identity = ArchiveIdentity.read(target);
     var succession = new Succession(target, identity);
-    long own = target.incarnation();
-    boolean isUsed = KeyClaim.holds(target) || !identity.records().isEmpty();
     boolean isOurs =
-        isOwn(target, identity)
-            || (identity.isArriving() && identity.first(Kind.ARRIVING, own).isPresent());
-    if ((isUsed && !isOurs) || identity.first(Kind.LEFT, own).isPresent()) {
+        isOwn(target)
+            || (identity.isArriving()
+                && identity.first(Kind.ARRIVING, target.incarnation()).isPresent());
+    boolean isUsed = KeyClaim.holds(target) || !identity.records().isEmpty();
+    if ((isUsed && !isOurs) || succession.hasLeft()) {
       throw new IOException(
           "the new place has another history's archive, or one that has moved on; give an empty place");
     }
     requireNoSuccessor(succession);
+  }
+
+  /** Marks the new place as being filled. */
+  private void announce() throws IOException {
     ArchiveIdentity.add(target, Kind.ARRIVING, attempt, new byte[0]);
     KeyClaim.make(target);
   }
@@ -206,81 +270,6 @@ public final class ArchiveMove {
     ArchiveIdentity identity = ArchiveIdentity.read(target);
     if (identity.historyOf(target.incarnation()).isEmpty()) {
       new Succession(target, identity).register(cluster.history);
-    }
-  }
-
-  /** It goes by the folders that are there, so that none is forgotten. */
-  private void copyAll(Archive source, boolean isOwn) throws IOException {
-    long own = source.incarnation();
-    Epochs epochs = Epochs.of(ArchiveIdentity.read(source));
-    List<String> shared = new ArrayList<>(foldersToCopy(source, source.cluster() + "/"));
-    for (long incarnation : source.incarnations()) {
-      String root = source.in(incarnation).root();
-      shared.remove(root);
-      if (incarnation < own || (isOwn && epochs.incarnationOf(incarnation) == own)) {
-        for (String folder : foldersToCopy(source, root)) {
-          copyFolder(source, folder);
-        }
-      }
-    }
-    for (String folder : shared) {
-      copyFolder(source, folder);
-    }
-  }
-
-  private static List<String> foldersToCopy(Archive source, String parent) throws IOException {
-    return source.store().folders(parent).stream()
-        .filter(kind -> !NOT_COPIED.contains(kind))
-        .sorted(Comparator.comparingInt(COPIED_LAST::indexOf))
-        .map(kind -> parent + kind + "/")
-        .toList();
-  }
-
-  private void copyFolder(Archive source, String folder) throws IOException {
-    source.forEachPage(
-        folder,
-        names ->
-            atOnce.forEach(
-                hasReadTarget ? target.store().lacking(folder, names) : names,
-                name -> copy(source, name),
-                this::note));
-  }
-
-  private void note(String name, Outcome outcome) {
-    if (outcome == Outcome.DAMAGED) {
-      damaged.add(name);
-    } else {
-      damaged.remove(name);
-    }
-    if (outcome == Outcome.COPIED) {
-      progress.accept("Copied %,d objects, the last being %s".formatted(++copied, name));
-    }
-  }
-
-  private Outcome copy(Archive source, String name) throws IOException {
-    Archive mended = target.mending(() -> true, _ -> {});
-    if (mended.hasWhole(name)) {
-      return Outcome.NOT_NEEDED;
-    }
-    ArchiveKey.Content content;
-    try {
-      content = source.contentOf(name);
-    } catch (DamagedObjectException _) {
-      return Outcome.DAMAGED;
-    } catch (NoSuchFileException _) {
-      // Unless it is still listed, the retention has deleted it.
-      return source.store().lists(name) ? Outcome.DAMAGED : Outcome.NOT_NEEDED;
-    }
-    for (int tries = 1; ; tries++) {
-      target.put(name, content);
-      try {
-        var _ = mended.get(name);
-        return Outcome.COPIED;
-      } catch (DamagedObjectException e) {
-        if (tries == 3) {
-          throw e;
-        }
-      }
     }
   }
 

@@ -12,7 +12,6 @@ import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -204,7 +203,7 @@ class ArchiveChainsTest {
               real.terms().incarnation().term(),
               ancestry.parent().map(Ancestry.Ancestor::cutAt).orElse(TxId.ZERO));
       new ArchiveMove(target, cluster, new AtOnce(Runnable::run, 3), _ -> {})
-          .from(old, URI.create("s3://next"), () -> {});
+          .from(ArchiveMoveTest.inUse(old), () -> {});
       assertThatThrownBy(() -> ArchiveRestore.to(old, Long.MAX_VALUE))
           .hasMessageContaining("moved");
       real = real.branchAt(Long.MAX_VALUE, target);

@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +9,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
+import io.tidemark.server.archive.OldPlaces.Lead;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ArchiveMoveTest {
+  private static final URI OLD_URL = URI.create("s3://old/place");
   private static final URI NEW_URL = URI.create("s3://new/place");
   private static final AtOnce IN_TURN = new AtOnce(Runnable::run, 3);
 
@@ -49,7 +52,7 @@ class ArchiveMoveTest {
     Bytes bank = Bytes.utf8("bank");
     source.putRevocation(bank, bank);
 
-    moveTo(target).from(source, NEW_URL, this::addChunkAndCopy);
+    moveTo(target).from(inUse(source), this::addChunkAndCopy);
 
     assertThat(restoredFrom(target).position()).isEqualTo(cluster.committed.position());
     assertThat(newStore.names("/log/")).isEqualTo(oldStore.names("/log/"));
@@ -65,7 +68,7 @@ class ArchiveMoveTest {
       assertThatThrownBy(() -> restoredFrom(target)).isInstanceOf(IOException.class);
       newStore.faults = 0.03;
       try {
-        moveTo(target).from(source, NEW_URL, () -> {});
+        moveTo(target).from(inUse(source), () -> {});
       } catch (IOException e) {
         assertThat(e).hasMessage("it is down");
         failures++;
@@ -87,11 +90,41 @@ class ArchiveMoveTest {
     addChunkAndCopy();
 
     recoverAfter(kept);
-    moveTo(target).from(source, NEW_URL, () -> {});
+    moveTo(target).from(inUse(source), () -> {});
 
     assertThat(restoredFrom(target).position()).isEqualTo(cluster.committed.position());
     var lost = new TxId(kept.term(), kept.seqno() + 1);
     assertThatThrownBy(() -> ArchiveRestore.to(target, lost)).hasMessageContaining("given up");
+  }
+
+  @Test
+  void commitsThatTheClusterLacksStopItInTheNewPlace() throws IOException {
+    TxId image = cluster.committed.position();
+    addChunkAndCopy();
+    TxId archived = cluster.committed.position();
+    cluster = cluster.branchAt(image.seqno(), target);
+    cluster.term++;
+    cluster.commit();
+
+    moveTo(target).from(inUse(source), () -> {});
+    cluster.runFor(1);
+
+    assertThat(requireNonNull(cluster.nodes.getFirst().cycle).aheadBy()).contains(archived);
+  }
+
+  @Test
+  void aMoveThatADisasterInterruptedFollowsTheRecovery() throws IOException {
+    TxId kept = cluster.committed.position();
+    addChunkAndCopy();
+    interruptAMove();
+    cluster = cluster.branchAt(kept.seqno(), target);
+    cluster.recover();
+    cluster.commit();
+
+    moveTo(target).from(inUse(source), () -> {});
+    cluster.settle();
+
+    assertThat(restoredFrom(target).position()).isEqualTo(cluster.committed.position());
   }
 
   @Test
@@ -100,7 +133,7 @@ class ArchiveMoveTest {
     oldStore.damage(chunk);
     ArchiveMove move = moveTo(target);
 
-    move.from(source, NEW_URL, () -> {});
+    move.from(inUse(source), () -> {});
 
     assertThat(move.damaged()).containsExactly(chunk);
     assertThat(newStore.objects).doesNotContainKey(chunk);
@@ -108,12 +141,12 @@ class ArchiveMoveTest {
 
   @Test
   void aDamagedObjectOfTheNewPlaceIsReplaced() throws IOException {
-    moveTo(target).from(source, NEW_URL, () -> {});
+    moveTo(target).from(inUse(source), () -> {});
     String chunk = newStore.names("/log/").get(1);
     newStore.damage(chunk);
     ArchiveMove again = moveTo(target);
 
-    again.from(source, NEW_URL, () -> {});
+    again.from(inUse(source), () -> {});
 
     assertThat(again.copied()).isOne();
     assertThat(target.get(chunk)).isEqualTo(source.get(chunk));
@@ -130,7 +163,7 @@ class ArchiveMoveTest {
     }
 
     recoverAfter(kept);
-    moveTo(target).from(source, NEW_URL, () -> {});
+    moveTo(target).from(inUse(source), () -> {});
 
     assertThat(newStore.objects.keySet()).containsAll(names);
   }
@@ -141,19 +174,19 @@ class ArchiveMoveTest {
     long now = cluster.millis;
     LogPosition start = Restoration.resume(engine, cluster.terms(), now, Map.of());
     cluster = new ArchivedCluster(target.in(now), engine, start, null, random, scratch);
-    moveTo(target.in(now)).from(source.in(now), NEW_URL, () -> {});
+    moveTo(target.in(now)).from(inUse(source.in(now)), () -> {});
     newStore.names(source.root()).forEach(newStore.objects::remove);
     var check = new LeftBehind(target.in(now));
 
     assertThatThrownBy(check::requireNothing).hasMessageContaining("objects of incarnation 0");
 
-    moveTo(target.in(now)).from(source.in(now), NEW_URL, () -> {});
+    moveTo(target.in(now)).from(inUse(source.in(now)), () -> {});
     check.requireNothing();
   }
 
   @Test
   void aMoveToTheSamePlaceUnderAnotherUrlDoesNotCloseIt() throws IOException {
-    moveTo(source).from(source, NEW_URL, () -> {});
+    moveTo(source).from(inUse(source), () -> {});
 
     assertThat(restoredFrom(source).position()).isEqualTo(cluster.committed.position());
   }
@@ -166,9 +199,9 @@ class ArchiveMoveTest {
     LogPosition start = Restoration.resume(engine, cluster.terms(), now, Map.of());
     cluster = new ArchivedCluster(target.in(now), engine, start, null, random, scratch);
 
-    assertThatThrownBy(() -> moveTo(source.in(now)).begin(1))
+    assertThatThrownBy(() -> moveTo(source.in(now)).begin(inUse(source.in(now)), 1, false))
         .hasMessageContaining("another history's archive");
-    moveTo(target.in(now)).from(source.in(now), NEW_URL, () -> {});
+    moveTo(target.in(now)).from(inUse(source.in(now)), () -> {});
     addChunkAndCopy();
 
     assertThat(oldStore.objects).isEqualTo(before);
@@ -178,10 +211,7 @@ class ArchiveMoveTest {
 
   @Test
   void aPlaceThatWasGivenUpAsLostNamesTheNewOneToARestore() throws IOException {
-    ArchiveMove move = moveTo(target);
-
-    move.begin(cluster.committed.position().seqno());
-    move.abandon(source, NEW_URL);
+    moveTo(target).begin(inUse(source), cluster.committed.position().seqno(), true);
 
     assertThatThrownBy(() -> restoredFrom(source)).hasMessageContaining("moved to " + NEW_URL);
   }
@@ -190,9 +220,151 @@ class ArchiveMoveTest {
   void anEmptyMountIsNotCopiedAsIfItWereTheArchive() {
     oldStore.objects.clear();
 
-    assertThatThrownBy(() -> moveTo(target).from(source, NEW_URL, () -> {}))
+    assertThatThrownBy(() -> moveTo(target).from(inUse(source), () -> {}))
         .hasMessageContaining("has no archive");
     assertThat(newStore.objects).isEmpty();
+  }
+
+  @Test
+  void aPlaceThatNoNodeHasComparedWithItsLogIsNotGivenUp() throws IOException {
+    assertThatThrownBy(() -> moveTo(target).begin(inUse(source), 1, false))
+        .hasMessageContaining("may hold commits that the nodes lack");
+
+    assertThat(newStore.objects).isEmpty();
+    assertThat(restoredFrom(source).position()).isEqualTo(cluster.committed.position());
+  }
+
+  @Test
+  void aForkIsRememberedWhenTheArchiveIsGivenUp() throws IOException {
+    Succession.of(source).noteFork(7);
+
+    moveTo(target).begin(inUse(source), 1, true);
+
+    assertThat(Succession.of(target).forkedTerm()).isEqualTo(7);
+  }
+
+  @Test
+  void aClusterThatWasTakenOverGetsNoNewArchive() throws IOException {
+    takeOver(source);
+    var before = Map.copyOf(oldStore.objects);
+
+    assertThatThrownBy(() -> moveTo(target).begin(inUse(source), 1, true))
+        .hasMessageContaining("taken over");
+
+    assertThat(newStore.objects).isEmpty();
+    assertThat(oldStore.objects).isEqualTo(before);
+  }
+
+  @Test
+  void aTakeOverThatRacesWithAMoveKeepsItFromEnding() throws IOException {
+    Succession rival = Succession.of(source.in(cluster.millis));
+    ArchiveMove.Pause race =
+        () -> rival.takeOver(cluster.millis, cluster.committed.position(), cluster.millis);
+
+    assertThatThrownBy(() -> moveTo(target).from(inUse(source), race))
+        .hasMessageContaining("taken over");
+
+    assertThat(ArchiveIdentity.read(target).historyOf(0)).isEmpty();
+  }
+
+  @Test
+  void aRecordThatIsMadeDuringAMoveComesAlong() throws IOException {
+    moveTo(target).from(inUse(source), () -> Succession.of(source).noteFork(7));
+
+    assertThat(Succession.of(target).forkedTerm()).isEqualTo(7);
+  }
+
+  @Test
+  void aCorrectedMoveCopiesAndClosesThePlaceThatItPassesOver() throws IOException {
+    moveTo(target).from(inUse(source), () -> {});
+    cluster = cluster.branchAt(Long.MAX_VALUE, target);
+    addChunkAndCopy();
+    Archive third = placeIn(new FaultyStore(random));
+    var olds =
+        new OldPlaces(url -> url.equals(OLD_URL) ? source : target, URI.create("s3://third"));
+
+    moveTo(third).from(olds.add(OLD_URL, Lead.IN_USE), () -> {});
+
+    assertThat(restoredFrom(third).position()).isEqualTo(cluster.committed.position());
+    for (Archive old : List.of(source, target)) {
+      assertThatThrownBy(() -> restoredFrom(old)).hasMessageContaining("moved to s3://third;");
+    }
+  }
+
+  @Test
+  void aMirrorThatIsFetchedFromIsOnlyRead() throws IOException {
+    newStore.objects.putAll(oldStore.objects);
+    var before = Map.copyOf(oldStore.objects);
+
+    for (String chunk : oldStore.names(source.folder("log"))) {
+      newStore.objects.remove(chunk);
+      moveTo(target).from(oldPlace(source, Lead.ASKED_FOR), () -> {});
+      assertThat(newStore.objects).containsKey(chunk);
+    }
+
+    assertThat(oldStore.objects).isEqualTo(before);
+  }
+
+  @Test
+  void aPlaceInUseIsClosedThoughTheNewOneIsItsMirror() throws IOException {
+    newStore.objects.putAll(oldStore.objects);
+
+    moveTo(target).from(inUse(source), () -> {});
+
+    assertThatThrownBy(() -> restoredFrom(source)).hasMessageContaining("moved to " + NEW_URL);
+  }
+
+  @Test
+  void aLostPlaceThatIsFetchedFromIsClosedUntilItMirrorsTheNewOne() throws IOException {
+    oldStore.faults = 1;
+    OldPlaces lost = inUse(source);
+    moveTo(target).begin(lost, 1, false);
+    assertThat(lost.unmarked()).singleElement().asString().contains("it is down");
+    oldStore.faults = 0;
+
+    moveTo(target).from(oldPlace(source, Lead.ASKED_FOR), () -> {});
+    assertThatThrownBy(() -> restoredFrom(source)).hasMessageContaining("moved to " + NEW_URL);
+
+    oldStore.objects.putAll(newStore.objects);
+    assertThat(restoredFrom(source).position()).isEqualTo(cluster.committed.position());
+  }
+
+  @Test
+  void aMoveThatHasClosedTheOldPlaceCanBeEndedWithoutANode() throws IOException {
+    assertThat(ArchiveMove.Cluster.thatLeft(source, NEW_URL)).isEmpty();
+    interruptAMove();
+
+    var described = ArchiveMove.Cluster.thatLeft(source, NEW_URL).orElseThrow();
+    new ArchiveMove(target, described, IN_TURN, _ -> {}).from(inUse(source), () -> {});
+
+    assertThat(restoredFrom(target).position()).isEqualTo(cluster.committed.position());
+    takeOver(target);
+  }
+
+  static OldPlaces inUse(Archive old) throws IOException {
+    return oldPlace(old, Lead.IN_USE);
+  }
+
+  private static OldPlaces oldPlace(Archive old, Lead lead) throws IOException {
+    return new OldPlaces(_ -> old, NEW_URL).add(OLD_URL, lead);
+  }
+
+  private void interruptAMove() {
+    ArchiveMove.Pause disaster =
+        () -> {
+          throw new IOException("every machine is lost");
+        };
+    assertThatThrownBy(() -> moveTo(target).from(inUse(source), disaster))
+        .hasMessage("every machine is lost");
+  }
+
+  private Archive placeIn(FaultyStore store) {
+    return new Archive(store, source.key(), "c", 0);
+  }
+
+  private void takeOver(Archive place) throws IOException {
+    Succession.of(place.in(cluster.millis))
+        .takeOver(cluster.millis, cluster.committed.position(), cluster.millis);
   }
 
   private ArchiveMove moveTo(Archive place) {

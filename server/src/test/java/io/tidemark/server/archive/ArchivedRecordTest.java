@@ -14,7 +14,6 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -106,7 +105,7 @@ class ArchivedRecordTest {
     for (int round = 0; round < 2; round++) {
       var described = new ArchiveMove.Cluster(history, 0, TxId.ZERO);
       new ArchiveMove(target, described, new AtOnce(Runnable::run, 3), _ -> {})
-          .from(archive, URI.create("file:///new"), () -> {});
+          .from(ArchiveMoveTest.inUse(archive), () -> {});
 
       assertThat(other.names("/record/")).isNotEmpty().isEqualTo(store.names("/record/"));
       check.requireNothing();

@@ -61,6 +61,8 @@ class ArchiveOwnerIT {
         shell.eventually("tidemark status --dir old", "taken over");
         assertThat(shell.run("tidemark put --dir old --timeout 2 notes k late").exitCode())
             .isNotZero();
+        assertThat(shell.run("tidemark archive move --dir old --lost " + url("stale")).output())
+            .contains("gets no other archive");
       }
 
       // The manual's way to undo a take-over.
@@ -135,6 +137,29 @@ class ArchiveOwnerIT {
     String restore = "tidemark restore --archive %s new/east-1/node.toml";
     assertThat(shell.run(restore.formatted(url("archive"))).output()).contains("has moved to");
     shell.ok(restore.formatted(url("second") + " --take-over"));
+  }
+
+  @Test
+  void aCorrectedMoveIsEndedAfterEveryNodeIsLost() throws IOException {
+    try (var cluster = options(1).archive(url("archive"), null).start()) {
+      shell.ok("tidemark put --dir old notes k first");
+      shell.ok("tidemark archive sync --dir old");
+      shell.ok("tidemark archive move --dir old " + url("wrong"));
+      shell.ok("tidemark archive move --dir old " + url("right"));
+      cluster.process(cluster.file().names().getFirst()).kill();
+      shell.ok("sh -c 'rm right/*/identity/*-history-*'");
+      shell.ok("tidemark init --dir new --from old");
+      String restore = "tidemark restore --archive %s new/east-1/node.toml";
+      assertThat(shell.run(restore.formatted(url("wrong"))).output())
+          .contains("has moved to " + url("right"));
+      assertThat(shell.run(restore.formatted(url("right"))).output()).contains("has not ended");
+
+      shell.ok(
+          "tidemark archive move --dir old --timeout 1 --from %s %s"
+              .formatted(url("archive"), url("right")));
+
+      shell.ok(restore.formatted(url("right") + " --take-over"));
+    }
   }
 
   private ClusterOptions options(int voters) {
