@@ -174,7 +174,8 @@ public final class LeaderTransfer {
     Progress successor = attempt.successor();
     if (pausesWrites(now) && log.committed().equals(log.last()) && successor.hasAll()) {
       long term = state.term();
-      var handover = new Handover(state.origin(), successor.boot(), term, attempt.pinned());
+      boolean pinned = attempt.pinned() && !health.stopping();
+      var handover = new Handover(state.origin(), successor.boot(), term, pinned);
       host.send(successor.name(), handover);
       return successor;
     }

@@ -30,6 +30,22 @@ class LeadPreferenceTest {
   }
 
   @Test
+  void theSuccessorOfALeaderThatStopsIsNotTakenForAnOperatorsChoice() {
+    Machine preferred = s.leader();
+    prefer(List.of(preferred), List.of());
+    s.run(ofSeconds(5));
+    preferred.running().service().retire();
+    var transfer = preferred.running().service().transferLeadership(null);
+    s.await("the hand-over", transfer::isDone);
+    preferred.kill();
+    preferred.start();
+
+    s.run(ofSeconds(30));
+
+    assertThat(s.leader()).isEqualTo(preferred);
+  }
+
+  @Test
   void aDrainedLeaderHandsOverThoughAnOperatorHadJustChosenIt() {
     Machine chosen = s.allBut(s.leader()).getLast();
     s.run(ofSeconds(20));
