@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.client.Admin;
 import io.tidemark.client.View;
@@ -15,13 +17,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +44,9 @@ public final class CompareCommand extends ClientCommand {
 
   /** Moving on to newer versions keeps the comparison from holding history for long. */
   private static final Duration EACH_VERSION = Duration.ofSeconds(10);
+
+  /** So many versions are tried for one question, as a short history may drop one meanwhile. */
+  private static final int MOST_VERSIONS = 10;
 
   @Parameters(paramLabel = "NODE", description = "Default: all of them.")
   List<String> nodes = new ArrayList<>();
@@ -61,6 +69,8 @@ public final class CompareCommand extends ClientCommand {
           "Hash every row of the record, and do not take its files by their checksums and hashes.")
   boolean readsAllRows;
 
+  private TxId version = TxId.ZERO;
+
   private record State(
       String node, @Nullable String digest, @Nullable Long keys, @Nullable String error) {}
 
@@ -76,10 +86,9 @@ public final class CompareCommand extends ClientCommand {
             : nodes;
     List<Tally> tallies = names.stream().map(Tally::new).toList();
     List<Admin.RecordFileHash> equal = readsAllRows ? List.of() : equalFiles(admin, tallies);
-    TxId version = nextVersion();
+    version = nextVersion();
     Stopwatch versionAge = Stopwatch.createStarted();
-    Bytes from =
-        comparePart(admin, tallies, version, equal, Bytes.wrap(HexFormat.of().parseHex(after)));
+    Bytes from = comparePart(admin, tallies, equal, Bytes.wrap(HexFormat.of().parseHex(after)));
     while (from != null) {
       if (versionAge.elapsed().compareTo(EACH_VERSION) > 0) {
         versionAge.reset().start();
@@ -90,7 +99,7 @@ public final class CompareCommand extends ClientCommand {
                     HexFormat.of().formatHex(from.array())));
         version = nextVersion();
       }
-      from = comparePart(admin, tallies, version, equal, from);
+      from = comparePart(admin, tallies, equal, from);
     }
     List<State> states = tallies.stream().map(Tally::state).toList();
     List<String> digests = states.stream().map(State::digest).filter(Objects::nonNull).toList();
@@ -119,16 +128,11 @@ public final class CompareCommand extends ClientCommand {
         remark("%,d files of the record checked".formatted(equal.size()));
       }
       long from = seqno;
-      TxId version = nextVersion();
-      var asked =
-          tallies.stream()
-              .filter(tally -> tally.error == null)
-              .map(
-                  tally ->
-                      admin.recordFilesAsync(tally.node, version, from).handle(tally::unlessFailed))
-              .toList();
+      version = nextVersion();
       List<List<Admin.RecordFileHash>> pages =
-          asked.stream().flatMap(page -> page.join().stream()).toList();
+          ask(tallies, node -> admin.recordFilesAsync(node, version, from)).entrySet().stream()
+              .flatMap(each -> each.getValue().handle(each.getKey()::unlessFailed).join().stream())
+              .toList();
       if (pages.isEmpty() || pages.stream().anyMatch(List::isEmpty)) {
         return equal;
       }
@@ -140,24 +144,40 @@ public final class CompareCommand extends ClientCommand {
   }
 
   /** Returns where the next part starts; null at the end, or once the nodes differ. */
-  private static @Nullable Bytes comparePart(
-      Admin admin,
-      List<Tally> tallies,
-      TxId version,
-      List<Admin.RecordFileHash> equal,
-      Bytes from) {
-    List<CompletableFuture<Optional<Admin.DigestPart>>> asked =
-        tallies.stream()
-            .filter(tally -> tally.error == null)
-            .map(
-                tally ->
-                    admin
-                        .digestPartAsync(tally.node, version, from, PART_BYTES, equal)
-                        .handle(tally::add))
-            .toList();
+  private @Nullable Bytes comparePart(
+      Admin admin, List<Tally> tallies, List<Admin.RecordFileHash> equal, Bytes from)
+      throws IOException {
     List<Admin.DigestPart> parts =
-        asked.stream().flatMap(part -> part.join().stream()).distinct().toList();
+        ask(tallies, node -> admin.digestPartAsync(node, version, from, PART_BYTES, equal))
+            .entrySet()
+            .stream()
+            .flatMap(each -> each.getValue().handle(each.getKey()::add).join().stream())
+            .distinct()
+            .toList();
     return parts.size() == 1 ? parts.getFirst().lastKey() : null;
+  }
+
+  /** Asks each node that has not failed about {@link #version}, or a later one that all have. */
+  private <T> Map<Tally, CompletableFuture<T>> ask(
+      List<Tally> tallies, Function<String, CompletableFuture<T>> question) throws IOException {
+    for (int tried = 1; ; tried++) {
+      Map<Tally, CompletableFuture<T>> asked = new LinkedHashMap<>();
+      tallies.stream()
+          .filter(tally -> tally.error == null)
+          .forEach(tally -> asked.put(tally, question.apply(tally.node)));
+      if (at != null
+          || tried == MOST_VERSIONS
+          || asked.values().stream().noneMatch(CompareCommand::isTooOld)) {
+        return asked;
+      }
+      version = nextVersion();
+    }
+  }
+
+  private static boolean isTooOld(CompletableFuture<?> answer) {
+    return answer.handle((_, failure) -> failure != null).join()
+        && answer.exceptionNow() instanceof TidemarkException error
+        && error.code() == ErrorCode.TOO_OLD;
   }
 
   /** One node's parts so far. The digest of several is a hash of theirs, in a chain. */
