@@ -76,9 +76,7 @@ class SetBackClusterIT {
     takeImage(resumed);
     cluster.nodes().awaitHealthy(List.of(holder, resumed));
 
-    // A silent node is known to hold only what it has signed, so no other node may sign a head
-    // here.
-    try (TidemarkClient client = clientOf(List.of(holder)).build()) {
+    try (TidemarkClient client = client().build()) {
       String paid =
           shell.ok("tidemark put notes payment paid --dir c --node " + holder).split(" ", 2)[0];
       assertThat(client.status(TxId.parse(paid))).isEqualTo(TxStatus.COMMITTED);

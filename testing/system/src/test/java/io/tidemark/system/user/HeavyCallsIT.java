@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.jar.JarEntry;
@@ -183,13 +184,18 @@ class HeavyCallsIT {
       var delete = Mutation.newBuilder().setTable("notes").setKey(Wire.bytes(Bytes.utf8("k")));
       var quick = WriteRequest.newBuilder();
       quick.getCommitBuilder().addMutations(delete.setDelete(true));
-      assertThatThrownBy(
-              () -> {
-                while (true) {
-                  stub.write(quick.build());
-                }
-              })
-          .hasMessageContaining("this node is stopping; nothing was written");
+      // A write that is taken before the stop may wait behind the slow calls, so none is awaited.
+      var refusals = new ConcurrentLinkedQueue<String>();
+      Await.until(
+          "a refusal",
+          Duration.ofMinutes(1),
+          () -> {
+            var _ =
+                CompletableFuture.supplyAsync(() -> stub.write(quick.build()), threads)
+                    .handle((_, failure) -> failure != null && refusals.add(failure.getMessage()));
+            return !refusals.isEmpty();
+          });
+      assertThat(refusals.peek()).contains("this node is stopping; nothing was written");
       for (Path file : begun) {
         Files.delete(file);
       }
