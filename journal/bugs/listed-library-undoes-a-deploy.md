@@ -10,6 +10,8 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** If the listed version has the same jar of its own as before, it becomes active only where the application still follows the list. An operator's deploy, activation or removal stands.
 
+A first version took a jar for new if the node did not hold the version that was listed before. A tester showed that a restore then undid the deploy after all. In doubt, the operator's choice now stands.
+
 **Rejected.** Leaving unused libraries out of a version: one that is found by reflection cannot be told from an unused one.
 
 **Test.** `UpgradesTest.listingALibraryUndoesNoChoiceOfAnOperatorsThoughListingANewJarDoes`.

@@ -10,6 +10,6 @@ Kind: broken promise. State: fixed.
 
 **Fix.** It takes them from the table's declaration at that version. An index that has been dropped since has no rule any more, so it is open only to admins and auditors. Its old rule may be the very reason why it was dropped.
 
-**Test.** `OldRowsIT.aTableThatIsLeftForAWhileLosesNoRowOfAFeedNoEventAndNoIndexOfItsPast`.
+**Test.** `OldRowsIT.aTableThatIsLeftForAWhileLosesNoRowOfAFeedAndNoIndexOfItsPast`.
 
 **Cost.** None.

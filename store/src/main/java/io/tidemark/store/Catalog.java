@@ -175,6 +175,20 @@ public final class Catalog implements Catalogs {
     return past;
   }
 
+  /** The table's whole past, oldest first. */
+  public List<TablePast.Era> eras(String table) {
+    return past.eras(table, tableOwners.get(table));
+  }
+
+  /** The table with the rules for its rows of this sequence number. */
+  public Table rulesAt(long seqno, Table present) {
+    return eras(present.name()).stream()
+        .filter(era -> era.seqnos().contains(seqno))
+        .findAny()
+        .orElseThrow()
+        .rulesOf(present);
+  }
+
   /** The table as the catalog has it. One that is stored otherwise than it says is refused. */
   public StoredTable stored(Table table) {
     StoredTable stored = stored(table.name());

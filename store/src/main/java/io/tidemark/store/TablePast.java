@@ -1,11 +1,14 @@
 package io.tidemark.store;
 
+import com.google.common.collect.Range;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,55 +18,52 @@ import org.jspecify.annotations.Nullable;
  * this what they meant. It does not change once its catalog is built.
  */
 public final class TablePast {
-  /**
-   * A table's rows through a sequence number are not its application's.
-   *
-   * @param table has the rule for reading them
-   */
-  public record Earlier(long throughSeqno, Table table) {}
+  /** Whose a table was, as seen by the application that has it now. */
+  public enum Holder {
+    SAME,
+    NONE,
+    OTHER
+  }
+
+  /** A stretch in which a table had one holder. */
+  public record Era(Range<Long> seqnos, Holder holder) {
+    /** Plain rows stay their owners'. Another application's are for admins and auditors alone. */
+    public Table rulesOf(Table present) {
+      return switch (holder) {
+        case SAME -> present;
+        case NONE -> Table.of(present.name(), Table.Layout.LARGE);
+        case OTHER -> Catalog.unreadable(Table.of(present.name(), Table.Layout.LARGE));
+      };
+    }
+  }
 
   /**
-   * The last version of an application that had a table, or its events.
+   * The last version of an application that had a table.
    *
    * @param code loads that version, unless this node no longer holds it
    * @param throughSeqno when that version stopped being active
    */
   public record Former(
-      String table,
-      String application,
-      String version,
-      Supplier<Optional<Application>> code,
-      long throughSeqno) {}
+      String table, String application, Supplier<Optional<Application>> code, long throughSeqno) {}
 
-  private final Map<String, Earlier> earlier = new HashMap<>();
+  private static final List<Era> ALWAYS_THE_SAME = List.of(new Era(Range.all(), Holder.SAME));
+
+  /** For each table, who had it through each of these sequence numbers. Empty if it was plain. */
+  private final Map<String, SortedMap<Long, Optional<String>>> holders = new HashMap<>();
+
   private final Map<String, Former> left = new TreeMap<>();
-  private final Map<String, Former> silenced = new TreeMap<>();
 
   TablePast() {}
 
-  /** Plain rows stay their owners'. Another application's are for admins and auditors alone. */
-  public void begun(String table, long seqno, boolean wasPlain) {
-    Table plain = Table.of(table, Table.Layout.LARGE);
-    earlier.put(table, new Earlier(seqno, wasPlain ? plain : Catalog.unreadable(plain)));
+  /** The table was this application's, or else plain, through a sequence number. */
+  public void held(String table, @Nullable String application, long throughSeqno) {
+    holders
+        .computeIfAbsent(table, _ -> new TreeMap<>())
+        .put(throughSeqno, Optional.ofNullable(application));
   }
 
   public void left(Former former) {
     left.put(former.table(), former);
-  }
-
-  public void silenced(Former former) {
-    silenced.put(former.table(), former);
-  }
-
-  /** Null if all of the table's rows are its present application's, or it is plain. */
-  public @Nullable Earlier earlier(String table) {
-    return earlier.get(table);
-  }
-
-  /** The sequence number after which the table's rows are its application's. */
-  public long ownAfter(String table) {
-    Earlier before = earlier.get(table);
-    return before == null ? 0 : before.throughSeqno();
   }
 
   /** The version that last gave the table up, whether or not another has declared it since. */
@@ -73,15 +73,25 @@ public final class TablePast {
 
   /** The tables that versions of an application have given up. */
   public List<Former> leftBy(String application) {
-    return of(application, left);
+    return left.values().stream().filter(each -> each.application().equals(application)).toList();
   }
 
-  /** The tables whose events versions of an application have given up. */
-  public List<Former> silencedBy(String application) {
-    return of(application, silenced);
-  }
-
-  private static List<Former> of(String application, Map<String, Former> all) {
-    return all.values().stream().filter(each -> each.application().equals(application)).toList();
+  List<Era> eras(String table, @Nullable String present) {
+    SortedMap<Long, Optional<String>> earlier = holders.get(table);
+    if (earlier == null) {
+      return ALWAYS_THE_SAME;
+    }
+    List<Era> eras = new ArrayList<>();
+    long afterSeqno = -1;
+    for (var each : earlier.entrySet()) {
+      Holder holder =
+          each.getValue()
+              .map(name -> name.equals(present) ? Holder.SAME : Holder.OTHER)
+              .orElse(Holder.NONE);
+      eras.add(new Era(Range.openClosed(afterSeqno, each.getKey()), holder));
+      afterSeqno = each.getKey();
+    }
+    eras.add(new Era(Range.greaterThan(afterSeqno), Holder.SAME));
+    return eras;
   }
 }

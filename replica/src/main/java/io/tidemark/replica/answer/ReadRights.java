@@ -144,12 +144,15 @@ public final class ReadRights implements Reader, AutoCloseable {
 
   /** Those of a key's changes, newest first, that are not hidden by a rule of their own time. */
   public List<Revision> shown(Table table, Bytes key, List<Revision> revisions) {
-    TablePast.Earlier earlier = catalog().latest().past().earlier(table.name());
-    return earlier == null || allows(earlier.table().readRule(), key)
-        ? revisions
-        : revisions.stream()
-            .filter(each -> each.version().seqno() > earlier.throughSeqno())
+    Catalog latest = catalog().latest();
+    List<TablePast.Era> hidden =
+        latest.eras(table.name()).stream()
+            .filter(era -> !allows(era.rulesOf(latest.table(table.name())).readRule(), key))
             .toList();
+    return revisions.stream()
+        .filter(
+            each -> hidden.stream().noneMatch(era -> era.seqnos().contains(each.version().seqno())))
+        .toList();
   }
 
   public void requireRange(Table table, KeyRange range) {

@@ -167,22 +167,23 @@ final class ChangePages implements FeedPages<FeedPage> {
       String table, DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
     Catalog catalog = access.catalog().latest();
     Table declared = catalog.table(table);
-    Range<Long> own = Range.greaterThan(catalog.past().ownAfter(table));
-    if (!reader.readsEverything() && catalog.isRetired(table)) {
-      if (TableDrop.closesPlain(table, access.committed())) {
-        return sight.rows(span, Table.of(table, Table.Layout.LARGE), Range.all());
-      }
-      if (!selection.allTables()
-          && span.rowsOf(table, own).stream().anyMatch(row -> row.follows(after))) {
+    boolean isClosed = !reader.readsEverything() && catalog.isRetired(table);
+    if (isClosed && TableDrop.closesPlain(table, access.committed())) {
+      return sight.rows(span, Table.of(table, Table.Layout.LARGE), Range.all());
+    }
+    List<LoggedRow> rows = new ArrayList<>();
+    for (TablePast.Era era : catalog.eras(table)) {
+      if (!reader.readsEverything()
+          && !selection.allTables()
+          && (era.holder() == TablePast.Holder.OTHER
+              || (isClosed && era.holder() == TablePast.Holder.SAME))
+          && span.rowsOf(table, era.seqnos()).stream().anyMatch(row -> row.follows(after))) {
         throw TidemarkException.forbidden(
-            "%s may not read table %s while no active application declares it. The feed can go on from the same place once one does, or without that table"
+            ("%s may not read the next rows of table %s, as their application no longer declares it."
+                    + " Go on from the same place once it does, or else from a later one or without that table")
                 .formatted(reader.name(), table));
       }
-    }
-    List<LoggedRow> rows = new ArrayList<>(sight.rows(span, declared, own));
-    TablePast.Earlier earlier = catalog.past().earlier(table);
-    if (earlier != null && after.passedSeqno() < earlier.throughSeqno()) {
-      rows.addAll(sight.rows(span, earlier.table(), Range.atMost(earlier.throughSeqno())));
+      rows.addAll(sight.rows(span, era.rulesOf(declared), era.seqnos()));
     }
     return rows;
   }

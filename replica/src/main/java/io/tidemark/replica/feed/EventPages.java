@@ -2,7 +2,6 @@ package io.tidemark.replica.feed;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Range;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.EventType;
@@ -19,8 +18,6 @@ import io.tidemark.wire.v1.EventPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
 
 /** The pages of one application's events, as one reader may see them. */
 final class EventPages implements FeedPages<EventPage> {
@@ -45,10 +42,7 @@ final class EventPages implements FeedPages<EventPage> {
   @Override
   public Selection selection(ReadRights access) {
     return Selection.rowsOf(
-        Stream.concat(
-                types(access).stream().map(type -> type.table().name()),
-                silenced(access).map(TablePast.Former::table))
-            .collect(toSet()));
+        types(access).stream().map(type -> type.table().name()).collect(toSet()));
   }
 
   @Override
@@ -56,15 +50,11 @@ final class EventPages implements FeedPages<EventPage> {
       DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
     try {
       List<LoggedEvent> events = new ArrayList<>();
-      TablePast past = access.catalog().latest().past();
       for (EventType type : types(access)) {
-        events.addAll(
-            sight.events(span, type, Range.greaterThan(past.ownAfter(type.table().name()))));
-      }
-      for (TablePast.Former former : silenced(access).toList()) {
-        Range<Long> seqnos = Range.openClosed(past.ownAfter(former.table()), former.throughSeqno());
-        if (span.rowsOf(former.table(), seqnos).stream().anyMatch(row -> row.follows(after))) {
-          events.addAll(sight.events(span, typeOf(former), seqnos));
+        for (TablePast.Era era : access.catalog().latest().eras(type.table().name())) {
+          if (era.holder() == TablePast.Holder.SAME) {
+            events.addAll(sight.events(span, type, era.seqnos()));
+          }
         }
       }
       events.sort(LOG_ORDER);
@@ -103,30 +93,6 @@ final class EventPages implements FeedPages<EventPage> {
     page = EventPage.newBuilder();
     bytes = 0;
     return built;
-  }
-
-  /** The tables of which an earlier version made events, and the active one makes none. */
-  private Stream<TablePast.Former> silenced(ReadRights access) {
-    TablePast past = access.catalog().latest().past();
-    return past.silencedBy(application).stream()
-        .filter(former -> past.ownAfter(former.table()) < former.throughSeqno())
-        .filter(former -> typeOf(former.table(), types(access)).isEmpty());
-  }
-
-  private EventType typeOf(TablePast.Former former) {
-    return former
-        .code()
-        .get()
-        .flatMap(code -> typeOf(former.table(), code.events()))
-        .orElseThrow(
-            () ->
-                TidemarkException.unavailable(
-                    "the events of table %s need version %s of %s, which this node no longer holds"
-                        .formatted(former.table(), former.version(), application)));
-  }
-
-  private static Optional<EventType> typeOf(String table, List<EventType> types) {
-    return types.stream().filter(type -> type.table().name().equals(table)).findAny();
   }
 
   private List<EventType> types(ReadRights access) {

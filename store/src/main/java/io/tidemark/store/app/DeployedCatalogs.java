@@ -14,7 +14,6 @@ import io.tidemark.store.Declaration;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
-import io.tidemark.store.TablePast;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.window.SettingsCache;
 import io.tidemark.store.window.StoredKey;
@@ -147,11 +146,7 @@ public final class DeployedCatalogs implements Catalogs {
       Table plain = Table.of(name, Table.Layout.LARGE);
       return state.catalog().isRetired(name) ? plain.readableBy(table.readRule()) : plain;
     }
-    TablePast.Earlier earlier = state.catalog().past().earlier(name);
-    Table ruling =
-        earlier != null && snapshot.version().seqno() < earlier.throughSeqno()
-            ? earlier.table()
-            : table;
+    Table ruling = state.catalog().rulesAt(snapshot.version().seqno(), table);
     return new Table(name, then.layout(), ruling.readRule(), indexesThen(ruling, then));
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.store.TablePast;
 import io.tidemark.store.txn.StoredTransaction;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,19 +26,22 @@ import org.jspecify.annotations.Nullable;
 final class Tenures {
   private static final Table TABLE = Table.of("sys.tenures", Table.Layout.LARGE);
 
-  /** The earlier rows under this name were plain, or were another application's. */
+  /** Before a table and a number: its rows so far were those of the named application, or plain. */
   private static final String BEGUN = "begun/";
 
   /** The named version was the last to declare the table. */
   private static final String LEFT = "left/";
 
-  /** The named version was the last to make events of the table. */
-  private static final String SILENCED = "silenced/";
-
   /** Before an application's name: the named version's indexes have been held against its rows. */
   private static final String CHECKED = "checked/";
 
-  private record Mark(String application, String version, boolean wasPlain) {}
+  /** No application has this name. */
+  private static final String UNKNOWN = "/";
+
+  private record Mark(String application, String version) {}
+
+  /** Null for a plain table. */
+  private record Before(@Nullable String application) {}
 
   private Tenures() {}
 
@@ -48,34 +52,37 @@ final class Tenures {
    */
   static void noteWhatEnds(
       String application, Deployment now, List<Application> next, StoredTransaction tx) {
-    Bytes last = Json.write(new Mark(application, now.active(), false));
+    Bytes last = Json.write(new Mark(application, now.active()));
     for (String table : now.tables()) {
       if (next.stream().noneMatch(part -> declares(part, table))) {
         tx.put(TABLE, Bytes.utf8(LEFT + table), last);
-      }
-      if (tx.catalog().applicationOf(table).filter(part -> makesEvents(part, table)).isPresent()
-          && next.stream().noneMatch(part -> makesEvents(part, table))) {
-        tx.put(TABLE, Bytes.utf8(SILENCED + table), last);
       }
     }
   }
 
   /** Notes that an application takes up an empty table that its active version does not have. */
-  static void noteBeginning(
-      String application, String version, String table, StoredTransaction tx) {
-    boolean wasPlain = Declaration.of(table, tx) == null;
-    Mark left = find(LEFT + table, tx);
-    if (wasPlain || (left != null && !left.application().equals(application))) {
+  static void noteBeginning(String application, String table, StoredTransaction tx) {
+    String before = Declaration.of(table, tx) == null ? null : lastHolder(table, tx);
+    if (!application.equals(before)) {
       tx.put(
-          TABLE, Bytes.utf8(BEGUN + table), Json.write(new Mark(application, version, wasPlain)));
+          TABLE,
+          Bytes.utf8(BEGUN + table + "/" + Deployment.nextEpoch(tx)),
+          Json.write(new Before(before)));
     }
   }
 
+  /** Releases before 0.4.0 left no mark, so it is then known only if there was one application. */
+  private static String lastHolder(String table, Reader state) {
+    Mark left = find(LEFT + table, state);
+    if (left != null) {
+      return left.application();
+    }
+    SortedMap<String, Deployment> ever = Deployment.all(state);
+    return ever.size() == 1 ? ever.firstKey() : UNKNOWN;
+  }
+
   static void noteChecked(String application, String version, StoredTransaction tx) {
-    tx.put(
-        TABLE,
-        Bytes.utf8(CHECKED + application),
-        Json.write(new Mark(application, version, false)));
+    tx.put(TABLE, Bytes.utf8(CHECKED + application), Json.write(new Mark(application, version)));
   }
 
   /** False for a version that a release before 0.4.0 activated, whose indexes may be wrong. */
@@ -87,15 +94,15 @@ final class Tenures {
   static void addTo(Catalog.Builder catalog, Library library, Reader state) {
     for (Row row : state.scan(TABLE, KeyRange.ALL, Integer.MAX_VALUE)) {
       String key = row.key().asUtf8();
-      String table = key.substring(key.indexOf('/') + 1);
-      Mark mark = Json.readStored(row.value(), Mark.class);
       long seqno = row.version().seqno();
       if (key.startsWith(BEGUN)) {
-        catalog.past().begun(table, seqno, mark.wasPlain());
+        String table = key.substring(BEGUN.length(), key.lastIndexOf('/'));
+        catalog
+            .past()
+            .held(table, Json.readStored(row.value(), Before.class).application(), seqno - 1);
       } else if (key.startsWith(LEFT)) {
-        catalog.past().left(former(table, mark, seqno, library));
-      } else if (key.startsWith(SILENCED)) {
-        catalog.past().silenced(former(table, mark, seqno, library));
+        Mark mark = Json.readStored(row.value(), Mark.class);
+        catalog.past().left(former(key.substring(LEFT.length()), mark, seqno, library));
       }
     }
   }
@@ -107,7 +114,7 @@ final class Tenures {
                 .flatMap(
                     found ->
                         found.parts().stream().filter(part -> declares(part, table)).findAny());
-    return new TablePast.Former(table, mark.application(), mark.version(), code, seqno);
+    return new TablePast.Former(table, mark.application(), code, seqno);
   }
 
   private static @Nullable Mark find(String key, Reader state) {
@@ -117,9 +124,5 @@ final class Tenures {
 
   private static boolean declares(Application part, String table) {
     return part.tables().stream().anyMatch(each -> each.name().equals(table));
-  }
-
-  private static boolean makesEvents(Application part, String table) {
-    return part.events().stream().anyMatch(type -> type.table().name().equals(table));
   }
 }

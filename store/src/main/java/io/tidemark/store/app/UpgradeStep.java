@@ -114,7 +114,7 @@ record UpgradeStep(
     }
     for (Table table : code.tables()) {
       if (!now.tables().contains(table.name()) && suitability.beginsAfresh(table, code, tx)) {
-        Tenures.noteBeginning(application, next().version(), table.name(), tx);
+        Tenures.noteBeginning(application, table.name(), tx);
       }
       SortedMap<String, String> indexes = new TreeMap<>();
       for (Index index : table.indexes()) {

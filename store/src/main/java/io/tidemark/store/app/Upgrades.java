@@ -105,7 +105,7 @@ public final class Upgrades {
                   || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed)))
               && !awaitsClustersUpgrade(name, listed);
       if (listed != null && counts && !listed.equals(now.agreed())) {
-        if (keepsOperatorsChoice(now, listed, state)) {
+        if (keepsOperatorsChoice(name, now, listed, state)) {
           return tx -> now.withAgreed(listed).store(name, tx);
         }
         return tx -> upgrade(name, now.withAgreed(listed), tx).aimAt(listed);
@@ -171,7 +171,8 @@ public final class Upgrades {
    * Taking an outdated jar out of the configurations must not stop its successor. Nor may a change
    * of the listed libraries bring back a jar that an operator has replaced or removed.
    */
-  private boolean keepsOperatorsChoice(Deployment now, String listed, Reader state) {
+  private boolean keepsOperatorsChoice(
+      String application, Deployment now, String listed, Reader state) {
     if (listed.equals(Deployment.NONE)) {
       return runsDeployedVersion(now, state);
     }
@@ -180,7 +181,11 @@ public final class Upgrades {
         now.agreed().equals(Deployment.NONE)
             || now.agreed().equals(lastAimedAt)
             || (now.refused() != null && now.agreed().equals(now.refused().version()));
-    return !followsListing && catalogs.library().differOnlyInLibraries(now.agreed(), listed);
+    Library library = catalogs.library();
+    boolean isSurelyANewJar =
+        library.holdings().holds(application, now.agreed())
+            && !library.differOnlyInLibraries(now.agreed(), listed);
+    return !followsListing && !isSurelyANewJar;
   }
 
   private static boolean runsDeployedVersion(Deployment deployment, Reader state) {

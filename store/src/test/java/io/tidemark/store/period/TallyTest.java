@@ -34,9 +34,7 @@ class TallyTest {
     Application removed = new Fees("fees", List.of(PAID), List.of());
     var catalog = new Catalog.Builder();
     catalog.retire(PAID.name(), PAID.layout());
-    catalog
-        .past()
-        .left(new TablePast.Former(PAID.name(), "fees", "1", () -> Optional.of(removed), 9));
+    catalog.past().left(new TablePast.Former(PAID.name(), "fees", () -> Optional.of(removed), 9));
     var tally = new Tally();
 
     tally.add(

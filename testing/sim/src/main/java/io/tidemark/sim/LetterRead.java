@@ -14,6 +14,7 @@ import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.sim.PostModel.Step;
 import io.tidemark.sim.Violation.Rule;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.app.Deployment;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.ReadOptions;
@@ -108,7 +109,8 @@ final class LetterRead {
       boolean hasCause =
           refusal.code() != ErrorCode.FORBIDDEN
               || committed.isRevoked(caller)
-              || !isAllowed(committed);
+              || !isAllowed(committed)
+              || (wasPlain(data.version()) && !isAllowed(model.at(data.version())));
       Violation.unless(hasCause, Rule.RIGHTS, node, "refuses", this, "at", committed.id(), refusal);
       world.tally().count("letters refused as " + refusal.code());
     }
@@ -159,6 +161,11 @@ final class LetterRead {
         .removeIf(each -> !(way == Way.INDEX ? Post.inboxOf(each) : each).startsWith(key));
     Violation.unless(
         found.equals(expected), Rule.READS_ONE_VERSION, node, this, version, found, expected);
+  }
+
+  /** A version from before the table was declared goes by the plain rule. */
+  private boolean wasPlain(TxId version) {
+    return model.at(version).active().equals(Deployment.NONE);
   }
 
   private boolean isAllowed(Step at) {

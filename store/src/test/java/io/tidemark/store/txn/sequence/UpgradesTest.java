@@ -362,6 +362,18 @@ class UpgradesTest {
   }
 
   @Test
+  void anOperatorsChoiceStandsIfTheJarThatWasListedBeforeIsNoLongerKnown() {
+    list(bare);
+    leader.execute(Leader.call(Activation.PROCEDURE, new Activation.Wanted(changed)));
+    settle();
+    versions.remove(bare);
+
+    list(v1);
+
+    assertThat(deployment().active()).isEqualTo(changed);
+  }
+
+  @Test
   void thePagesOfAnIndexsPartsRunSideBySideWithNoRerunAndMissNoRow() {
     list(bare);
     LongStream.range(0, 1800).forEach(key -> put(key, key));
