@@ -103,3 +103,5 @@ That was a wrong guess, and the test failed again. [The fault was the product's]
 ## A race with a call of two seconds
 
 `HeavyCallsIT` had to stop the leader and be refused while a call of 2 s still ran. The call now takes those 2 s and then waits until the test has seen the refusal. No failure had been seen; a reviewer (a model) found the race by reading.
+
+The first try had the call wait until the test deleted the file that it had made. It failed, since a call may run again and then makes its file again. The first guess, that the test's own write waited behind the calls, did not cure it. The call now waits for a second file.

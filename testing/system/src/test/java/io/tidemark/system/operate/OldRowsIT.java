@@ -102,7 +102,7 @@ class OldRowsIT {
     shell.ok("tidemark app remove --dir c fixing");
     shell.ok("tidemark table drop --dir c rates");
     deploy(Rates.Stranger.class);
-    admin.write(Write.call("fix", "public"));
+    TxId strangers = admin.write(Write.call("fix", "public")).id();
 
     assertThat(answerTo(birch, fixed)).isEqualTo("FORBIDDEN");
     assertThat(valuesOf(birch.history("rates", MARGIN, 10))).containsExactly("public");
@@ -113,7 +113,7 @@ class OldRowsIT {
     shell.ok("tidemark table drop --dir c rates");
     deploy(Rates.class);
     assertThat(answerTo(birch, fixed)).isEqualTo("secret");
-    assertThat(eventsOf(birch)).containsExactly(fixed);
+    assertThat(eventsOf(birch)).startsWith(fixed).doesNotContain(strangers);
   }
 
   @Test

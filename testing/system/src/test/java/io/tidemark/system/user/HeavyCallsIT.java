@@ -82,14 +82,14 @@ class HeavyCallsIT {
     }
 
     /**
-     * Makes the given file, to show that it has begun. It takes 2 s, and ends once that file is
-     * gone.
+     * Makes the given file, to show that it has begun. It takes 2 s, and ends once there is a file
+     * "go" beside it.
      */
     private static String slow(Transaction tx, String file) {
       try {
         Files.writeString(Path.of(file), "");
         Thread.sleep(2000);
-        while (Files.exists(Path.of(file))) {
+        while (Files.notExists(Path.of(file).resolveSibling("go"))) {
           Thread.sleep(10);
         }
       } catch (IOException | InterruptedException e) {
@@ -196,9 +196,7 @@ class HeavyCallsIT {
             return !refusals.isEmpty();
           });
       assertThat(refusals.peek()).contains("this node is stopping; nothing was written");
-      for (Path file : begun) {
-        Files.delete(file);
-      }
+      Files.createFile(folder.resolve("go"));
       assertThat(unary.join().getStatus()).isEqualTo(Status.STATUS_COMMITTED);
       assertThat(onSession.join().result(String.class)).isEqualTo("done");
     } finally {
