@@ -89,6 +89,7 @@ public final class AppCommand {
       Path scratch = Files.createTempDirectory("tidemark-deploy");
       try {
         var library = new JarLibrary(scratch, jars, BuiltIn.load().withoutAddedJars());
+        library.requireUsableNames();
         List<PackedVersion> versions = new ArrayList<>();
         for (String version : new LinkedHashSet<>(library.holdings().listed().values())) {
           versions.add(library.pack(version, true));

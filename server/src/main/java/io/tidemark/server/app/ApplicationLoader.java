@@ -15,9 +15,12 @@ import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.ConstantDescs;
 import java.lang.constant.MethodTypeDesc;
+import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.security.CodeSource;
 import java.util.Set;
+import java.util.jar.Manifest;
 import java.util.stream.StreamSupport;
 
 /**
@@ -59,11 +62,43 @@ public final class ApplicationLoader extends URLClassLoader {
     byte[] safe =
         files.transformClass(
             model, ClassTransform.transformingMethodBodies(ApplicationLoader::replaceExit));
-    return defineClass(name, safe, 0, safe.length);
+    try {
+      return defineLikeOriginal(name, safe);
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  /**
+   * All classes of a package must have the same signers, and those of a sealed one the same jar.
+   */
+  private Class<?> defineLikeOriginal(String name, byte[] code) throws IOException {
+    if (!(findResource(fileOf(name)).openConnection() instanceof JarURLConnection original)) {
+      return defineClass(name, code, 0, code.length);
+    }
+    original.setUseCaches(false);
+    try (InputStream in = original.getInputStream()) {
+      var _ = in.readAllBytes(); // Only then are its signers known.
+      URL jar = original.getJarFileURL();
+      Manifest manifest = original.getManifest();
+      if (manifest != null && name.contains(".")) {
+        try {
+          definePackage(name.substring(0, name.lastIndexOf('.')), manifest, jar);
+        } catch (IllegalArgumentException _) {
+          // Another class of the package came first.
+        }
+      }
+      var source = new CodeSource(jar, original.getJarEntry().getCodeSigners());
+      return defineClass(name, code, 0, code.length, source);
+    }
+  }
+
+  private static String fileOf(String name) {
+    return name.replace('.', '/') + ".class";
   }
 
   private byte[] read(String name) throws ClassNotFoundException {
-    try (InputStream in = getResourceAsStream(name.replace('.', '/') + ".class")) {
+    try (InputStream in = getResourceAsStream(fileOf(name))) {
       if (in == null) {
         throw new ClassNotFoundException(name);
       }

@@ -1,5 +1,6 @@
 package io.tidemark.server.app;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -10,7 +11,9 @@ import io.tidemark.store.watch.RunningCall;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +27,32 @@ import org.slf4j.LoggerFactory;
  * its disk and to its peers, and withdraws the name when the call ends. A name that is never
  * withdrawn stands for a day. Each is a {@linkplain RunningCall#fingerprint fingerprint}, with the
  * time at which it expires.
+ *
+ * <p>A query has no request ID, so its name bars every later one like it. It is therefore only
+ * <em>doubted</em> while the heap is not short: the name stands until the node is back, or for
+ * {@link #DOUBTED}. The query is then <em>pardoned</em>, but is not doubted again before it has
+ * once ended.
  */
 public final class CallQuarantine {
   private static final Logger LOG = LoggerFactory.getLogger(CallQuarantine.class);
   private static final Duration KEPT = Duration.ofDays(1);
+  private static final Duration DOUBTED = Duration.ofMinutes(10);
 
   /** A follower's run may just have ended when the leader is asked to repeat it. */
   private static final Duration WITHDRAWAL_WAIT = Duration.ofSeconds(1);
 
   private static final Duration POLL = Duration.ofMillis(10);
 
-  /** The file: this node's own suspects, and what each peer last said. */
-  record Names(Map<String, Long> own, Map<String, Map<String, Long>> peers) {}
+  /**
+   * The file: this node's own suspects, and what each peer last said. Release 0.3.0 wrote no more.
+   *
+   * @param doubted those of its own that a start pardons
+   */
+  record Names(
+      Map<String, Long> own,
+      Map<String, Map<String, Long>> peers,
+      @Nullable Set<String> doubted,
+      @Nullable Map<String, Long> pardoned) {}
 
   private final MetaFile<Names> file;
   private final InstantSource clock;
@@ -44,6 +61,8 @@ public final class CallQuarantine {
   private final Map<String, Long> survived = new HashMap<>();
 
   private final Map<String, Long> running = new HashMap<>();
+  private final Set<String> doubted = new HashSet<>();
+  private final Map<String, Long> pardoned = new HashMap<>();
   private final Map<String, Map<String, Long>> peers = new HashMap<>();
   private volatile Set<String> refused = Set.of();
   private volatile Set<String> procedures = Set.of();
@@ -58,8 +77,13 @@ public final class CallQuarantine {
       LOG.warn("{} is damaged. The peers will name their suspects again", file);
       return;
     }
-    saved = found.ifSound().orElse(new Names(Map.of(), Map.of()));
+    saved = found.ifSound().orElse(new Names(Map.of(), Map.of(), Set.of(), Map.of()));
     survived.putAll(saved.own());
+    pardoned.putAll(Objects.requireNonNullElse(saved.pardoned(), Map.of()));
+    for (String query : Objects.requireNonNullElse(saved.doubted(), Set.<String>of())) {
+      survived.remove(query);
+      pardoned.put(query, clock.millis() + KEPT.toMillis());
+    }
     peers.putAll(saved.peers());
     update();
   }
@@ -81,12 +105,26 @@ public final class CallQuarantine {
     }
   }
 
-  /** Takes the calls here that have taken much memory, and says whether they are other ones now. */
-  public synchronized boolean setRunning(Set<String> fingerprints) {
-    boolean changed = !running.keySet().equals(fingerprints);
+  /**
+   * Takes the calls here that have taken much memory, and says whether the peers must be told.
+   *
+   * @param harmless those of them that are queries, unless the heap is short
+   */
+  public synchronized boolean setRunning(Set<String> fingerprints, Set<String> harmless) {
+    Map<String, Long> before = Map.copyOf(running);
+    pardoned.keySet().removeAll(Sets.difference(before.keySet(), fingerprints));
     running.keySet().retainAll(fingerprints);
-    fingerprints.forEach(each -> running.putIfAbsent(each, clock.millis() + KEPT.toMillis()));
-    return changed;
+    doubted.retainAll(fingerprints);
+    for (String each : fingerprints) {
+      boolean isDoubted = harmless.contains(each) && !pardoned.containsKey(each);
+      if (isDoubted && !running.containsKey(each)) {
+        doubted.add(each);
+        running.put(each, clock.millis() + DOUBTED.toMillis());
+      } else if (!isDoubted && (doubted.remove(each) || !running.containsKey(each))) {
+        running.put(each, clock.millis() + KEPT.toMillis());
+      }
+    }
+    return !running.equals(before);
   }
 
   /** What to tell the peers. */
@@ -113,15 +151,16 @@ public final class CallQuarantine {
   }
 
   private synchronized Names current() {
-    if (!refused.isEmpty()) {
+    if (!refused.isEmpty() || !pardoned.isEmpty()) {
       update();
     }
-    return new Names(own(), Map.copyOf(peers));
+    return new Names(own(), Map.copyOf(peers), Set.copyOf(doubted), Map.copyOf(pardoned));
   }
 
   private void update() {
     long now = clock.millis();
     survived.values().removeIf(expiry -> expiry < now);
+    pardoned.values().removeIf(expiry -> expiry < now);
     Map<String, Long> all = new HashMap<>(survived);
     peers.values().forEach(all::putAll);
     all.values().removeIf(expiry -> expiry < now);

@@ -10,10 +10,10 @@ import java.lang.classfile.constantpool.ClassEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.lang.reflect.AccessFlag;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.jar.JarFile;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
@@ -37,12 +37,12 @@ record Jar(boolean isLibrary, List<String> providers, Set<String> classes, Set<S
    * @param listedAs the path by which messages name it
    */
   static Jar read(Path file, Path listedAs) throws IOException {
-    try (var zip = new ZipFile(file.toFile())) {
+    try (var zip = new JarFile(file.toFile(), false, ZipFile.OPEN_READ, Runtime.version())) {
       ZipEntry services = zip.getEntry(SERVICES);
       Set<String> classes = new HashSet<>();
       Set<String> references = new HashSet<>();
-      for (ZipEntry entry : Collections.list(zip.entries())) {
-        if (entry.getName().endsWith(".class")) {
+      for (ZipEntry entry : zip.versionedStream().toList()) {
+        if (entry.getName().endsWith(".class") && !entry.getName().startsWith("META-INF/")) {
           ClassModel type = ClassFile.of().parse(zip.getInputStream(entry).readAllBytes());
           classes.add(type.thisClass().asInternalName());
           for (PoolEntry constant : type.constantPool()) {
@@ -63,7 +63,10 @@ record Jar(boolean isLibrary, List<String> providers, Set<String> classes, Set<S
           services == null ? List.of() : providers(zip, services),
           classes,
           references);
-    } catch (ZipException | IllegalArgumentException e) {
+    } catch (IllegalArgumentException e) {
+      throw new IOException(
+          listedAs + " has a class that this Java cannot read: " + e.getMessage(), e);
+    } catch (ZipException e) {
       throw new IOException(listedAs + " is not a jar, or was cut short: " + e.getMessage(), e);
     }
   }

@@ -95,7 +95,13 @@ public final class JarLibrary implements Library {
       readManifests();
     }
     addListed(copy(jars), copy(builtIn.release().addedJars()));
+    Announcement.requireRoomFor(listed);
     holdings = takeStock();
+  }
+
+  /** For a deployment. A node does not ask, since it must run what an earlier release accepted. */
+  public void requireUsableNames() {
+    loaded.values().forEach(version -> version.forEach(ApplicationNames::requireUsable));
   }
 
   private HeldVersions takeStock() {

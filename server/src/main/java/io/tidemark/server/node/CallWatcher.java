@@ -61,19 +61,23 @@ final class CallWatcher implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
-    suspect(Set.of());
+    suspect(Set.of(), Set.of());
   }
 
   private long look() {
     long nowNanos = clock.nowNanos();
     Map<RunningCall, FirstSeen> running = new HashMap<>();
     Set<String> greedy = new HashSet<>();
+    Set<String> harmless = new HashSet<>();
     for (RunningCall call : monitor.running()) {
       long allocated = threads.getThreadAllocatedBytes(call.threadId());
       FirstSeen first = seen.getOrDefault(call, new FirstSeen(nowNanos, allocated));
       running.put(call, first);
       if (allocated - first.allocatedBytes() > MemoryAllowance.SUSPECT_BYTES) {
         greedy.add(call.fingerprint());
+        if (call.kind() == RunningCall.Kind.QUERY && !MemoryAllowance.isHeapShort()) {
+          harmless.add(call.fingerprint());
+        }
       }
       if (call.hasUsedUp(timeLimit, nowNanos - first.nanos())
           && call.kind() != RunningCall.Kind.FIRST_RUN) {
@@ -82,12 +86,12 @@ final class CallWatcher implements AutoCloseable {
       }
     }
     seen = running;
-    suspect(greedy);
+    suspect(greedy, harmless);
     return LOOK_NANOS;
   }
 
-  private void suspect(Set<String> greedy) {
-    if (quarantine.setRunning(greedy)) {
+  private void suspect(Set<String> greedy, Set<String> harmless) {
+    if (quarantine.setRunning(greedy, harmless)) {
       tellPeers.run();
       if (!greedy.isEmpty()) {
         warn(

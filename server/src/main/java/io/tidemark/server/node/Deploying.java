@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.Report;
+import io.tidemark.server.app.Announcement;
 import io.tidemark.server.app.ApplicationStatuses;
 import io.tidemark.server.app.CallQuarantine;
 import io.tidemark.server.app.Deployer;
@@ -96,17 +97,10 @@ final class Deploying implements AutoCloseable {
 
   /** Any thread. */
   synchronized void tellPeers() {
-    HeldVersions own = catalogs.library().holdings();
-    var message =
-        Peer.Applications.newBuilder().putAllListed(own.listed()).putAllSuspects(quarantine.own());
-    own.held()
-        .forEach(
-            (name, hashes) ->
-                message.putHeld(
-                    name, Peer.Applications.Versions.newBuilder().addAllHashes(hashes).build()));
+    var message = Announcement.of(catalogs.library().holdings(), known, quarantine.own());
     for (String member : members.get()) {
       if (!member.equals(self)) {
-        lane.send(member, message.build());
+        lane.send(member, message);
       }
     }
   }

@@ -3,9 +3,13 @@ package io.tidemark.server.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
@@ -50,6 +54,35 @@ class ApplicationLoaderTest {
         assertThatThrownBy(() -> quitter.apply(how))
             .hasMessage("an application may not end its node, with status " + how);
       }
+    }
+  }
+
+  private static void runTool(Path folder, String command) throws Exception {
+    List<String> words = new ArrayList<>(Splitter.on(' ').splitToList(command));
+    words.set(0, Path.of(System.getProperty("java.home"), "bin", words.getFirst()).toString());
+    Process tool =
+        new ProcessBuilder(words).directory(folder.toFile()).redirectErrorStream(true).start();
+    String output = new String(tool.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(tool.waitFor()).as(output).isZero();
+  }
+
+  @Test
+  void aRewrittenClassKeepsItsSignersAndItsSealedPackage(@TempDir Path folder) throws Exception {
+    Files.writeString(folder.resolve("Quitter.java"), "package quit;" + QUITTER);
+    Files.writeString(folder.resolve("manifest"), "Sealed: true\n");
+    runTool(folder, "javac -d . Quitter.java");
+    runTool(folder, "jar cfm quit.jar manifest quit");
+    runTool(folder, "keytool -genkeypair -keystore keys -storepass secret -keyalg EC -dname CN=a");
+    runTool(folder, "jarsigner -keystore keys -storepass secret quit.jar mykey");
+    URL[] jars = {folder.resolve("quit.jar").toUri().toURL()};
+
+    try (var loader = new ApplicationLoader(jars, getClass().getClassLoader())) {
+      Class<?> type = loader.loadClass("quit.Quitter");
+
+      assertThat(((IntFunction<?>) type.getConstructor().newInstance()).apply(0))
+          .isEqualTo("went on");
+      assertThat(type.getSigners()).hasSize(1);
+      assertThat(type.getPackage().isSealed()).isTrue();
     }
   }
 }

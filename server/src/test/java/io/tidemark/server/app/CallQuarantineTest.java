@@ -1,11 +1,13 @@
 package io.tidemark.server.app;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.watch.RunningCall;
 import java.io.IOException;
@@ -39,7 +41,7 @@ class CallQuarantineTest {
   void aCallThatNeverEndedIsRefusedEverywhereForADayAlsoAfterRestarts() {
     CallQuarantine victim = start("victim");
     CallQuarantine peer = start("peer");
-    victim.setRunning(Set.of(call("1").fingerprint()));
+    victim.setRunning(Set.of(call("1").fingerprint()), Set.of());
     peer.hear("victim", victim.own());
     victim.save();
     peer.save();
@@ -57,10 +59,10 @@ class CallQuarantineTest {
   void oneThatEndedIsNot() {
     CallQuarantine first = start("first");
     CallQuarantine peer = start("peer");
-    first.setRunning(Set.of(call("1").fingerprint()));
+    first.setRunning(Set.of(call("1").fingerprint()), Set.of());
     first.save();
     peer.hear("first", first.own());
-    first.setRunning(Set.of());
+    first.setRunning(Set.of(), Set.of());
     first.save();
     peer.hear("first", first.own());
 
@@ -71,7 +73,7 @@ class CallQuarantineTest {
   @Test
   void aDamagedFileIsRebuiltFromWhatThePeersSay() throws IOException {
     CallQuarantine victim = start("victim");
-    victim.setRunning(Set.of(call("1").fingerprint()));
+    victim.setRunning(Set.of(call("1").fingerprint()), Set.of());
     Files.writeString(Files.createDirectory(folder.resolve("peer")).resolve("suspects"), "{\"ow");
 
     CallQuarantine peer = start("peer");
@@ -79,5 +81,81 @@ class CallQuarantineTest {
     peer.save();
 
     assertThatThrownBy(() -> start("peer").refuseIfSuspect(call("1"))).hasMessageContaining("hog");
+  }
+
+  private static final Set<String> QUERY = Set.of(call("").fingerprint());
+
+  private CallQuarantine crashDuringQuery() {
+    CallQuarantine victim = start("victim");
+    victim.setRunning(QUERY, QUERY);
+    victim.save();
+    return victim;
+  }
+
+  @Test
+  void oneCrashBarsAQueryOnlyUntilItsNodeIsBack() {
+    CallQuarantine peer = start("peer");
+    peer.hear("victim", crashDuringQuery().own());
+    assertThatThrownBy(() -> peer.refuseIfSuspect(call(""))).hasMessageContaining("hog");
+
+    CallQuarantine restarted = start("victim");
+    peer.hear("victim", restarted.own());
+
+    assertRuns(restarted, call(""));
+    assertRuns(peer, call(""));
+  }
+
+  @Test
+  void aNodeThatStaysAwayBarsAQueryForTenMinutes() {
+    CallQuarantine peer = start("peer");
+    peer.hear("victim", crashDuringQuery().own());
+
+    now = now.plus(Duration.ofMinutes(11));
+    peer.save();
+
+    assertRuns(peer, call(""));
+  }
+
+  @Test
+  void twoCrashesInARowConvictAQuery() {
+    var _ = crashDuringQuery();
+    var _ = crashDuringQuery();
+    now = now.plus(Duration.ofHours(23));
+
+    assertThatThrownBy(() -> start("victim").refuseIfSuspect(call(""))).hasMessageContaining("hog");
+  }
+
+  @Test
+  void soDoesOneWhileTheHeapWasShort() {
+    CallQuarantine victim = start("victim");
+    victim.setRunning(QUERY, QUERY);
+    assertThat(victim.setRunning(QUERY, Set.of())).isTrue();
+    victim.save();
+    now = now.plus(Duration.ofHours(23));
+
+    assertThatThrownBy(() -> start("victim").refuseIfSuspect(call(""))).hasMessageContaining("hog");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "While a crashed node is away, the others refuse the large query that it was running",
+      failsWith = "took much of a node's memory")
+  void anInnocentQueryIsAnsweredWhileItsNodeIsAway() {
+    CallQuarantine peer = start("peer");
+    peer.hear("victim", crashDuringQuery().own());
+
+    assertRuns(peer, call(""));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "Any crash during a large write bars its request ID for a day",
+      failsWith = "took much of a node's memory")
+  void anInnocentWriteCanBeResentAfterACrash() {
+    CallQuarantine victim = start("victim");
+    victim.setRunning(Set.of(call("1").fingerprint()), Set.of());
+    victim.save();
+
+    assertRuns(start("victim"), call("1"));
   }
 }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -74,5 +76,30 @@ class GuardTest {
         .isSameAs(passing);
 
     assertThat(patient.fault()).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value =
+          "A function that is slow on every row, but never overruns, delays others on its thread",
+      failsWith = "calls before the first refusal")
+  void aFunctionThatIsAlwaysSlowIsSuspendedToo() {
+    var guard = new Guard("f", GuardedApplication.TIME_LIMIT, System::nanoTime);
+    Duration each = GuardedApplication.TIME_LIMIT.dividedBy(10);
+    int calls = 0;
+    while (calls < 20
+        && catchThrowable(
+                () ->
+                    guard.call(
+                        LOADER,
+                        _ -> {
+                          Uninterruptibles.sleepUninterruptibly(each);
+                          return true;
+                        }))
+            == null) {
+      calls++;
+    }
+
+    assertThat(calls).as("calls before the first refusal").isLessThan(20);
   }
 }

@@ -11,6 +11,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.RecordIndexer;
@@ -225,5 +226,55 @@ class JarLibraryTest {
     Path forgotten = jar("b.jar", Map.of("example/Forgotten.class", type));
     assertThatThrownBy(() -> start(shop(""), forgotten))
         .hasMessageContainingAll("b.jar", "example.Forgotten", "META-INF/services");
+  }
+
+  @Test
+  void aClassForALaterJavaIsIgnoredAsJavaIgnoresIt() throws IOException {
+    byte[] later =
+        ClassFile.of()
+            .build(
+                ClassDesc.of("Sums"),
+                type -> type.withVersion(ClassFile.latestMajorVersion() + 1, 0));
+    Path library =
+        jar(
+            "sums.jar",
+            Map.of(
+                "META-INF/MANIFEST.MF",
+                "Manifest-Version: 1.0\nMulti-Release: true\n".getBytes(UTF_8),
+                "META-INF/versions/" + (Runtime.version().feature() + 1) + "/Sums.class",
+                later));
+
+    assertThat(listed(start(shop(""), library))).isNotEmpty();
+  }
+
+  /** Its name is not valid. */
+  public static class BoxOffice extends Shop {
+    @Override
+    public String name() {
+      return "Box Office";
+    }
+  }
+
+  /** Its events' path is another route's. */
+  public static class Scan extends IndexedShop {
+    @Override
+    public String name() {
+      return "scan";
+    }
+
+    @Override
+    public List<EventType> events() {
+      return List.of(EventType.of("sale", tables().getFirst(), _ -> Map.of()));
+    }
+  }
+
+  @Test
+  void aNameThatCannotWorkStillLoadsButCannotBeDeployed() throws IOException {
+    for (Shop each : List.of(new BoxOffice(), new Scan())) {
+      JarLibrary library =
+          start(jar("named.jar", Map.of(Jar.SERVICES, each.getClass().getName().getBytes(UTF_8))));
+
+      assertThatThrownBy(library::requireUsableNames).hasMessageContaining(each.name());
+    }
   }
 }

@@ -110,8 +110,10 @@ public final class Activation implements Application {
 
   private static @Nullable Object remove(Transaction tx, OfApplication of) {
     requireAdminAfterUpgrade(tx, "remove an application");
-    String name = Names.require("application", Objects.requireNonNullElse(of.application(), ""));
-    if (tx.get(Deployment.TABLE, Bytes.utf8(name)) == null) {
+    String name = Objects.requireNonNullElse(of.application(), "");
+    if (!Deployment.all(tx).containsKey(name)) {
+      // Only now, since an application that runs can be removed whatever its name.
+      Names.require("application", name);
       throw new TidemarkException(
           ErrorCode.NOT_FOUND, "no application " + name + " has been deployed or listed");
     }

@@ -12,6 +12,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.server.app.ApplicationNames;
 import io.tidemark.server.front.request.RequestIdHeader;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
@@ -90,6 +91,11 @@ final class HttpRoutes {
     if (headers.method() != HttpMethod.GET && !POSTED_READS.contains(route)) {
       UnsupportedHeaders.refuse(headers);
     }
+    if (api.equals("GET /v1/")
+        && ApplicationNames.canHaveEvents(resource)
+        && target.skip("events")) {
+      return events(resource);
+    }
     Request.Builder request = Request.newBuilder();
     return switch (route) {
       case "PUT /v1/kv" -> request.setWrite(change(Mutation.newBuilder().setPut(body)));
@@ -160,12 +166,8 @@ final class HttpRoutes {
                   .setName(target.text("name").orElse(""))
                   .setConfirm(
                       target.choice("confirm", Map.of("true", true, "false", false), false)));
-      default -> {
-        if (api.equals("GET /v1/") && target.segment().equals("events")) {
-          yield events(resource);
-        }
-        throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no " + Bytes.utf8(route));
-      }
+      default ->
+          throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no " + Bytes.utf8(route));
     };
   }
 

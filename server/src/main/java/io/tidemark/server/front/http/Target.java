@@ -52,6 +52,16 @@ final class Target {
     return decodePath(segment).toStringUtf8();
   }
 
+  /** Consumes the next path segment only if it is this one. */
+  boolean skip(String expected) {
+    String before = path;
+    if (segment().equals(expected)) {
+      return true;
+    }
+    path = before;
+    return false;
+  }
+
   /** For a stream, whose path may end in {@code /page}. */
   void allowOnePage() {
     asksForOnePage = path.equals("/page");

@@ -12,6 +12,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Commit;
+import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Request;
 import java.util.List;
@@ -180,5 +181,16 @@ class HttpRoutesTest {
 
     assertThat(HttpRoutes.parse(new Target(target), headers, ByteString.EMPTY))
         .isEqualTo(parse(method, target, ""));
+  }
+
+  @Test
+  void anApplicationHasItsEventsUnlessThePathNamesATable() {
+    var headers = RequestHeaders.of(HttpMethod.GET, "/");
+    for (String name : List.of("receipts", "tx", "status", "feed", "backup", "tables", "shop")) {
+      assertThat(HttpRoutes.parse(new Target("/v1/" + name + "/events"), headers, ByteString.EMPTY))
+          .isEqualTo(EventsRequest.newBuilder().setApplication(name).build());
+    }
+    assertThat(parse(HttpMethod.GET, "/v1/scan/events", "").hasScan()).isTrue();
+    assertThat(keyOf("/v1/kv/events/page").toStringUtf8()).isEqualTo("page");
   }
 }

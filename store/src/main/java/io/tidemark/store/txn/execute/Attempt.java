@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class Attempt<T> {
   public static final long NO_TICKET = Long.MAX_VALUE;
 
+  /** Well beyond those after which a call reserves whole tables. */
+  private static final int MOST_DEFEATS = 8;
+
   public final Preparer preparer;
   public final Request request;
   public final T token;
@@ -56,6 +59,8 @@ public final class Attempt<T> {
   /** How often it lost although all ahead of it in its rerun got through. */
   public int defeats;
 
+  private long firstDefeatNanos;
+
   /** Whole tables that it reserves, because reserving the keys that it read was not enough. */
   public Set<Span> tables = Set.of();
 
@@ -94,6 +99,18 @@ public final class Attempt<T> {
               key,
               request.operation() instanceof Operation.Call call ? call.procedure() : "commit");
     }
+  }
+
+  /**
+   * Call it at each loss. Says whether it has lost so often and for so long that no reservation
+   * seems to help, as when deadlines pass or settings change during every run.
+   */
+  public boolean keepsLosing() {
+    long nowNanos = preparer.runningNanos();
+    if (defeats <= 1) {
+      firstDefeatNanos = nowNanos;
+    }
+    return defeats >= MOST_DEFEATS && nowNanos - firstDefeatNanos > preparer.timeLimit().toNanos();
   }
 
   /** Whether it takes so long that it should share a rerun with nobody. */

@@ -501,6 +501,8 @@ public final class Sequencer<T> {
       hold(prepared, Preparer.RUN_IT_HERE);
     } else if (prepared.attempt.deniedLongHold && prepared.runNanos > RerunLimits.LAPSE_NANOS) {
       hold(prepared, tooSlow());
+    } else if (prepared.attempt.keepsLosing()) {
+      hold(prepared, alwaysOvertaken());
     } else {
       reservations.lost(prepared, contender.run, stale);
     }
@@ -555,6 +557,14 @@ public final class Sequencer<T> {
                 + " make it smaller, or make it a query if it only reads",
             Duration.ofSeconds(5),
             null));
+  }
+
+  private static Outcome alwaysOvertaken() {
+    return new Outcome.Refused(
+        TidemarkException.overloaded(
+            "each run of the transaction was overtaken by a deadline that it tests, a setting or a write;"
+                + " make it smaller, or make it a query if it only reads",
+            Duration.ofSeconds(5)));
   }
 
   private static Outcome notReturned() {
