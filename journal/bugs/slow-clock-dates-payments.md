@@ -21,3 +21,8 @@ payment instead, but then one wrong clock would stop a connected majority.
 **It also shortened the history.** A model that tried to break the fixes started two of three nodes, one with a clock 70 s slow, under a `history_retention` of 60 s. Once the third was heard, both said `TOO_OLD` of a version that was 17 s old, in two runs of two.
 After a step forward, a node now lets no history go until the retention has really elapsed.
 `MajorityClockTest.aSlowClockThatWinsAStartLeavesDatesInOrderIsReportedAndShortensNoHistory` covers that.
+
+**Long steps are alike.** After a stop of over a week, or a step forward of over a minute, payments get old dates until an administrator advances the time.
+The nodes see the same clocks and the same log whether the time has passed or their common source has jumped. Following a false jump cannot be undone, since dates never fall, and it would
+make spans of the future final. Refusing payments meanwhile would let a clock stop a connected majority. So no fix was built.
+`MajorityClockTest.aPaymentGetsTheRightDateThoughOneOfABareMajoritysClocksIsSlow` and `aPaymentGetsTheRightDateAfterALongStop` assert the right dates, and are expected to fail.

@@ -8,6 +8,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -174,6 +175,19 @@ class StatementsTest extends LedgerFixture {
     assertThat(rest.provisional()).isNull();
     assertThat(rest.entries()).hasSize(1);
     assertThat(rest.closing()).isEqualTo(Map.of("EUR", 98L));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A bank's final statement gains balances of 0 in a currency that it opens later",
+      failsWith = "the final balances")
+  void aClosedCyclesStatementLacksACurrencyThatWasOpenedLater() {
+    store.call(ADMIN, Ledger.CLOSE, new Close("monday"));
+    var query = new Statements.Query(null, "a", "monday", null, null, null, null);
+    Map<String, Long> closing = whole(A, query).closing();
+    store.call(A, Ledger.OPEN, open("a/usd", "USD", 0));
+
+    assertThat(whole(A, query).closing()).as("the final balances").isEqualTo(closing);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidemark.replica.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -150,6 +151,29 @@ class MajorityClockTest {
     assertThat(clock.hasRunSteadilyFor(retention)).isFalse();
     trueMillis += 1;
     assertThat(clock.hasRunSteadilyFor(retention)).isTrue();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A slow clock in a bare majority at a start dates payments early",
+      failsWith = "the first date")
+  void aPaymentGetsTheRightDateThoughOneOfABareMajoritysClocksIsSlow() {
+    assertFirstDateIsRight(trueMillis - 2 * DAY, trueMillis - DAY);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "After a stop of over a week, payments get old dates until the time is advanced",
+      failsWith = "the first date")
+  void aPaymentGetsTheRightDateAfterALongStop() {
+    assertFirstDateIsRight(trueMillis - 8 * DAY, trueMillis);
+  }
+
+  private void assertFirstDateIsRight(long loggedMillis, long peerMillis) {
+    clock.recall(loggedMillis);
+    clock.hear("b", peerMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.ledger().dateAfter(loggedMillis)).as("the first date").isEqualTo(trueMillis);
   }
 
   @Test
