@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.receipt.Receipt;
@@ -69,10 +70,11 @@ public final class Receipts {
             .setTxid(Wire.version(id))
             .setNotaryQuorum(policy.notaryQuorum())
             .setUnder(Wire.bytes(under));
-    policy.notaries().forEach(notary -> request.addNotaries(notary.holder()));
-    Receipt receipt = dispatcher.await(pages(request.build(), new ArrayList<>()));
-    receipt.verify(policy);
-    return receipt;
+    return Receipt.fetchVerified(
+        policy,
+        notaries ->
+            dispatcher.await(
+                pages(request.clone().addAllNotaries(notaries).build(), new ArrayList<>())));
   }
 
   /** The present policy, on the word of one node. Pin it, and later {@link #follow} it. */
@@ -83,7 +85,7 @@ public final class Receipts {
   /**
    * The present policy with the pinned one's notaries, if a majority of the voters before each
    * change has signed that change. Otherwise, as after a restore, it fails with {@code
-   * BAD_REQUEST}.
+   * BAD_REQUEST}, or with {@code UNAVAILABLE} if voters that are down can still sign it.
    */
   public ReceiptPolicy follow(ReceiptPolicy pinned) {
     PolicyReply reply = policyAfter(pinned.signers().number());
@@ -97,6 +99,10 @@ public final class Receipts {
     boolean isBehind = followed.signers().number() < present.number();
     if (isBehind && !followed.equals(pinned)) {
       return follow(followed);
+    }
+    if (isBehind && pinned.signers().keepsQuorumIn(present)) {
+      throw TidemarkException.unavailable(
+          "too few of the pinned voters have signed the change yet; ask again once they are up");
     }
     if (isBehind || !present.epoch().equals(pinned.signers().epoch())) {
       followed.verify(noteOf(reply.getPresent())); // It says why the change cannot be followed.

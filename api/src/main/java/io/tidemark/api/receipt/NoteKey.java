@@ -109,6 +109,12 @@ public record NoteKey(String name, boolean cosigns, Bytes publicKey) {
     return lines.stream().findFirst();
   }
 
+  /** Whether the note has a line of this name that this key has not signed. */
+  boolean isBeliedBy(HeadNote note) {
+    return note.signatures().stream()
+        .anyMatch(line -> line.name().equals(name) && !signs(line, note.text()));
+  }
+
   @Override
   public String toString() {
     return name + "+" + HexFormat.of().formatHex(id().array()) + "+" + SavedText.base64(typed());

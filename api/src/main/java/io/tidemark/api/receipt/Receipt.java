@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,5 +104,23 @@ public record Receipt(TxId txid, List<RowProof> proofs) {
     } catch (BufferUnderflowException | IndexOutOfBoundsException | IllegalArgumentException e) {
       throw TidemarkException.badRequest("what was signed is not a row").withCause(e);
     }
+  }
+
+  /**
+   * Fetches a receipt for some notaries' names, and verifies it. A node counts notaries by name, so
+   * one that signs with another key than the policy's is left out, and the others are waited for.
+   */
+  public static Receipt fetchVerified(ReceiptPolicy policy, Function<List<String>, Receipt> fetch) {
+    List<NoteKey> asked = new ArrayList<>(policy.notaries());
+    Receipt receipt;
+    do {
+      receipt = fetch.apply(asked.stream().map(NoteKey::holder).toList());
+    } while (asked.removeIf(receipt::hasOtherKeyFor) && asked.size() >= policy.notaryQuorum());
+    receipt.verify(policy);
+    return receipt;
+  }
+
+  private boolean hasOtherKeyFor(NoteKey notary) {
+    return proofs.stream().map(RowProof::head).distinct().anyMatch(notary::isBeliedBy);
   }
 }

@@ -57,4 +57,10 @@ public record SignerSet(
   List<NoteKey> logs() {
     return keys.values().stream().map(key -> NoteKey.log(epoch, key)).toList();
   }
+
+  /** Whether a majority of these is among later signers, and so can still sign the change. */
+  public boolean keepsQuorumIn(SignerSet later) {
+    return epoch.equals(later.epoch)
+        && keys.entrySet().stream().filter(later.keys.entrySet()::contains).count() >= quorum;
+  }
 }

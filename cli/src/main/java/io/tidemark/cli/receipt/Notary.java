@@ -31,7 +31,10 @@ final class Notary {
   /** The head continues all that was signed. Store the memory, and only then sign. */
   record Consistent(HeadNote head, NotaryMemory memory) implements Finding {}
 
-  /** The head is older than the last, as that of a node which lags. */
+  /**
+   * The head is older than the last, as that of a node which lags, or pinned voters have yet to
+   * sign it.
+   */
   record Behind(HeadNote head) implements Finding {}
 
   /** The pinned voters have signed two histories. */
@@ -71,7 +74,9 @@ final class Notary {
     }
     ReceiptPolicy followed =
         growth.signers().number() > pinned.signers().number() ? tryToFollow(pinned) : pinned;
-    if (followed != null && followed.signers().number() != growth.signers().number()) {
+    if (followed == null
+        ? pinned.signers().keepsQuorumIn(growth.signers())
+        : followed.signers().number() != growth.signers().number()) {
       return new Behind(head);
     }
     ReceiptPolicy policy = followed == null ? ReceiptPolicy.of(growth.signers()) : followed;

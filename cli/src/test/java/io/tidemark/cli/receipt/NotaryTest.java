@@ -9,7 +9,9 @@ import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.TreeHead;
+import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.api.receipt.ProvedRow;
+import io.tidemark.api.receipt.Receipt;
 import io.tidemark.api.receipt.ReceiptPolicy;
 import io.tidemark.api.receipt.SignerSet;
 import io.tidemark.client.Receipts;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -139,6 +142,43 @@ class NotaryTest {
       Files.delete(state.resolve("memory.json"));
       assertThatThrownBy(folder::memory).hasMessageContaining("could sign two histories");
     }
+  }
+
+  @Test
+  void aRemovalThatAVoterWhichIsDownCanStillSignIsNoBreak() {
+    growAndSign(3);
+    record.voters.remove("c");
+    record.number++;
+    record.down.add("b");
+    assertThat(notary.examine(memory)).isInstanceOf(Notary.Behind.class);
+
+    record.down.clear();
+    growAndSign(1);
+  }
+
+  @Test
+  void aNotaryWithANewKeyDoesNotStandInForOneOfTheQuorum() {
+    record.append(1, "2500");
+    Map<String, NoteSigner> keys = Map.of("new", NoteSigner.fresh(), "sound", NoteSigner.fresh());
+    ReceiptPolicy policy =
+        memory
+            .pinned()
+            .withNotaries(
+                List.of(
+                    NoteKey.notary("new", NoteSigner.fresh().publicKey()),
+                    NoteKey.notary("sound", keys.get("sound").publicKey())),
+                1);
+
+    Receipt receipt =
+        Receipt.fetchVerified(
+            policy,
+            names -> {
+              record.notaries = Map.of(names.getFirst(), keys.get(names.getFirst()));
+              return record.receipt(0, _ -> true);
+            });
+
+    assertThat(policy.verify(receipt.proofs().getFirst().head()).notaries())
+        .containsExactly("sound");
   }
 
   private void changeKeys(String... voters) {

@@ -19,8 +19,10 @@ import io.tidemark.server.heads.NoteSigner;
 import io.tidemark.store.tree.TreeNodes;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -34,6 +36,8 @@ final class SignedRecord implements TreeNodes {
   final Map<String, NoteSigner> voters = new TreeMap<>();
   Epoch epoch = new Epoch(HistoryId.of(new byte[16]), 0);
   long number = 1;
+  final Set<String> down = new HashSet<>();
+  Map<String, NoteSigner> notaries = Map.of();
   SignerSet.@Nullable Cut cut;
 
   SignedRecord() {
@@ -65,11 +69,15 @@ final class SignedRecord implements TreeNodes {
         HeadNote.textOf(head, head(rows.size()))
             .concat(Bytes.utf8(SignerSet.lineOf(Json.write(signers())) + "\n"));
     List<HeadNote.Signature> lines = new ArrayList<>();
-    voters.forEach(
-        (name, key) -> {
-          lines.add(key.sign(NoteKey.log(epoch, key.publicKey()), text));
-          lines.add(key.cosign(NoteKey.voter(name, key.publicKey()), text, Instant.EPOCH));
-        });
+    Maps.filterKeys(voters, name -> !down.contains(name))
+        .forEach(
+            (name, key) -> {
+              lines.add(key.sign(NoteKey.log(epoch, key.publicKey()), text));
+              lines.add(key.cosign(NoteKey.voter(name, key.publicKey()), text, Instant.EPOCH));
+            });
+    notaries.forEach(
+        (name, key) ->
+            lines.add(key.cosign(NoteKey.notary(name, key.publicKey()), text, Instant.EPOCH)));
     return new HeadNote(head, text, lines);
   }
 
