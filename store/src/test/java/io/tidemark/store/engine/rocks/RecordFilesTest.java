@@ -12,6 +12,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.Horizon;
@@ -516,6 +517,37 @@ class RecordFilesTest {
       assertThat(inOrder.through()).isBetween(seqno + 1, seqno + 40);
       assertThat(texts(inOrder))
           .isEqualTo(texts(AppendedRows.read(expected, seqno, inOrder.through(), Long.MAX_VALUE)));
+    }
+  }
+
+  @Test
+  void aRetiredFileGoesWhileLaterPeriodsKeepRetiring(@TempDir Path data) {
+    assertFirstFileGoes(data, _ -> {});
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A node that restarts more often than its history lasts keeps its retired files",
+      failsWith = "the first retired file")
+  void aRetiredFileGoesThoughTheNodeOftenRestarts(@TempDir Path data) {
+    assertFirstFileGoes(data, Rig::restart);
+  }
+
+  private void assertFirstFileGoes(Path data, Consumer<Rig> betweenPeriods) {
+    try (Rig rig = new Rig(data, Rig.SMALLEST)) {
+      rig.isDated = true;
+      append(rig, 10, 100);
+      seal(rig, TxId.ZERO);
+      var _ = rig.engine.flush();
+      Path first = pathOf(rig, filesOf(rig).getFirst());
+      for (int round = 0; round < 8; round++) {
+        seal(rig, append(rig, 10, 100));
+        betweenPeriods.accept(rig);
+        rig.nowMillis += rig.options.historyRetention().toMillis() / 2;
+        rig.engine.maintain();
+        var _ = rig.engine.flush();
+      }
+      assertThat(first).as("the first retired file").doesNotExist();
     }
   }
 
