@@ -15,6 +15,14 @@ independent testers are given.
 | [Signed backups](signed-backups.md) | A node signs a backup's hash with its head, and a cluster's ID shows that it signs and under which authority |
 | [Keyrings](keyrings.md) | Keys are files that only grow, and no backup depends on a key that nobody was told to keep |
 | [The audit trail](audit-trail.md) | Every request of an administrator that is no read is recorded, first on the node's disk |
+| [Old rows](tenures.md) | A row means what was declared when it was written |
+| [The guard](application-guard.md) | Every function of an application runs behind one guard, with a time limit |
+| [Room on the stack](stack-room.md) | No call enters the engine without enough stack to leave it |
+| [Twins](twins.md) | Each archived object is stored twice |
+| [Recoveries in the archive](recoveries-in-the-archive.md) | Each recovery goes on in a new folder, as a restore does |
+| [Moves](moves.md) | A move copies everything, and closes only the places that the cluster was given |
+| [Own writes](own-writes.md) | A client's Pending write is forgotten only once it is Committed or the client has been told |
+| [Ordered boots](ordered-boots.md) | Only a member's latest boot counts |
 | [Our own consensus core](own-consensus-core.md) | Raft without a library, because leases and rejoining need its insides |
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
 | [Planned reboots](planned-reboots.md) | A voter that is stopped during an outage names the peers that can confirm its next start |

@@ -32,6 +32,7 @@ Each has its page under [bugs](bugs/README.md).
 | 57d9843, aimed at the fixes | 2 | 4 | 0 |
 | 2435b1c, aimed at the fixes | 2 | 2 | 4 |
 | d93cfc0, aimed at the fixes, briefly | 0 | 1 | 0 |
+| 7e9014ae, on cold disks, proxies and chains of restores | 6 | 7 | 10 |
 
 ## Heads, founding and the archive's identity
 
@@ -238,6 +239,15 @@ One run of `drill observe` at 87280180, on seven 4-core machines, lost nothing. 
 - Seen once each: a deposed leader with a slow disk seemed to exit; a node with a bad sector in its newest segment was not ready in 40 s while the whole machine stalled, and three later runs passed.
 - Seen twice: Netty reported a leaked buffer on a client's thread. The second was its own buffer of partly read input.
 - Seen once each, on an overloaded machine: backups that took over 25 s under faults, and a benchmark that took 23 s to open its accounts where 7 is usual.
+
+At 7e9014ae, by reading:
+
+- One passing bad read of the log may make `Trimmer` drop all earlier segments, even pinned or unarchived ones.
+- `Repair.wantsRoom` is cleared only by an install, so a node that has caught up in another way may delete a sound state.
+- After ten minutes away, a pin keeps its version through a copy of the state, but loses its log.
+- A half-closed session ends with OK before it has sent the final statuses of its Pending writes.
+- Behind a balancer, a feed says `TOO_OLD` on one node's word, and a seed can close a sound direct link.
+- A standby that lists an older jar may put it into service at a failover.
 
 ## Leads that were no bugs
 
