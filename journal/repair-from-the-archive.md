@@ -32,7 +32,7 @@ Each was found by reasoning, before the first run.
 - **The node's log may have rotted where the old state had passed it.** Replaying that part would cut the log there, and on a lone node lose all after it. The node reads that part before it gives up the old state.
 - **A log that may have lost entries is no base for this.** The damaged state could be the only holder of those commits, so it stays until the log is confirmed.
 
-`ArchivedStateTest` covers the first two. The last two have no test of their own.
+`ArchivedStateTest` covers the first two. `ArchiveRepairIT` covers the last two.
 
 ## What it costs
 

@@ -10,6 +10,6 @@ Kind: hang. State: fixed.
 
 **Fix.** A feed, a get or a scan that finds it needs the archive starts again on threads that do nothing else, and gets `UNAVAILABLE` after 30 s. Live feeds have [threads of their own](../one-feed-cursor.md).
 
-**Test.** The script that found it now holds: 15 to 30 s into the hang, 28 audits ended and the live feed was 17 payments behind. No test in the repository hangs an archive under a feed.
+**Test.** The script that found it now holds: 15 to 30 s into the hang, 28 audits ended and the live feed was 17 payments behind. `ArchiveRepairIT` hangs 24 feeds on an archive, and then follows a live one.
 
 **Cost.** Four to eight more threads, which are mostly idle.

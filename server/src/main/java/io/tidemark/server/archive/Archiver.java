@@ -332,7 +332,7 @@ public final class Archiver {
   }
 
   private boolean follow(List<Span> chain) throws IOException {
-    List<Optional<LogChunk>> chunks = atOnce.map(chain, this::readOrReport);
+    List<Optional<LogChunk>> chunks = atOnce.map(chain, this::readToFollow);
     List<LogChunk> own = new ArrayList<>();
     for (Optional<LogChunk> chunk : chunks) {
       if (chunk.isEmpty() || !isInOwnLog(chunk.get().position())) {
@@ -653,9 +653,30 @@ public final class Archiver {
     return null;
   }
 
-  private Optional<LogChunk> readOrReport(Span span) throws IOException {
+  /**
+   * A chunk that agrees with this node's log cannot mislead it, so the rereading checks its
+   * signature.
+   */
+  private Optional<LogChunk> readToFollow(Span span) throws IOException {
+    if (span.last() > committedSeqno()) {
+      return readOrReport(span);
+    }
+    Optional<LogChunk> chunk = readOrReport(archive.with(ObjectSignatures.NONE), span);
     try {
-      return Optional.of(archive.get(span));
+      var _ = chunk.isPresent() && isInOwnLog(chunk.get().position());
+      return chunk;
+    } catch (AheadException _) {
+      return readOrReport(span);
+    }
+  }
+
+  private Optional<LogChunk> readOrReport(Span span) throws IOException {
+    return readOrReport(archive, span);
+  }
+
+  private Optional<LogChunk> readOrReport(Archive source, Span span) throws IOException {
+    try {
+      return Optional.of(source.get(span));
     } catch (DamagedObjectException e) {
       host.damaged(e);
       return Optional.empty();

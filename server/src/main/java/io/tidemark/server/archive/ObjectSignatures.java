@@ -74,6 +74,12 @@ record ObjectSignatures(
         signers.judgeUnsigned(Long.parseLong(parts.group(2)), seqnoOf(name));
         signers.refuseUnsignedIf(attestor != null && attestor.wasSigningAt(seqnoOf(name)));
       }
+    } catch (Signers.UnknownSignerException e) {
+      // Like a key that is missing, this is never damage: the object may hold real commits.
+      throw new IOException(
+          "%s: %s. If the cluster has had another authority, add its certificate to former-authorities, beside ca.pem"
+              .formatted(name, e.getMessage()),
+          e);
     } catch (IOException e) {
       throw refusesAsDamage
           ? DamagedObjectException.forged(name, e)

@@ -28,12 +28,24 @@ import org.jspecify.annotations.Nullable;
  * in a revocation, and must not cost the backups that were made before it.
  */
 public final class Signers {
+  /**
+   * No authority that is known here stands behind a signature. It may be one that is missing here.
+   */
+  public static final class UnknownSignerException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private UnknownSignerException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   /** For a reader who has no file of the cluster's. */
-  public static final Signers UNKNOWN = new Signers("", List.of(), null, false);
+  public static final Signers UNKNOWN = new Signers(null, "", List.of(), null, false);
 
   /** Beside the authority's certificate: those that {@code init --new-authority} has replaced. */
   private static final String FORMER = "former-authorities";
 
+  private final @Nullable Path caFile;
   private final String cluster;
   private final List<X509Certificate> authorities;
   private final @Nullable SignedSince since;
@@ -41,10 +53,12 @@ public final class Signers {
   private final HeadVerifier verifier;
 
   private Signers(
+      @Nullable Path caFile,
       String cluster,
       List<X509Certificate> authorities,
       @Nullable SignedSince since,
       boolean takesUnsigned) {
+    this.caFile = caFile;
     this.cluster = cluster;
     this.authorities = authorities;
     this.since = since;
@@ -60,6 +74,7 @@ public final class Signers {
     }
     try {
       return new Signers(
+          caFile,
           Identity.clusterOf(authorities.getFirst()),
           authorities,
           SignedSince.beside(caFile),
@@ -86,7 +101,7 @@ public final class Signers {
 
   /** The same, where the operator may have vouched for whatever lacks a signature. */
   public Signers takingUnsigned(boolean isVouchedFor) {
-    return new Signers(cluster, authorities, since, isVouchedFor);
+    return new Signers(caFile, cluster, authorities, since, isVouchedFor);
   }
 
   /** Whether the cluster is known to have left release 0.2.0 for good. */
@@ -159,7 +174,12 @@ public final class Signers {
           signed.startsWith(reported) ? signed.substring(reported.length()) : null,
           isKnown || trusted.hasAlwaysSigned() ? null : trusted.fingerprints());
     } catch (TidemarkException | CertificateException e) {
-      throw new IOException(
+      // A running node may have been given another authority since it read the file.
+      Signers present = caFile == null ? this : beside(caFile);
+      if (!present.authorities.equals(authorities)) {
+        return present.verify(claimed, note, statement);
+      }
+      throw new UnknownSignerException(
           "its signature is forged or damaged: no node of cluster %s made it"
               .formatted(Bytes.utf8(claimed)),
           e);
@@ -186,7 +206,7 @@ public final class Signers {
                 .formatted(claimed));
       }
     }
-    return new Signers(claimed, carried, null, false);
+    return new Signers(null, claimed, carried, null, false);
   }
 
   private String fingerprints() {

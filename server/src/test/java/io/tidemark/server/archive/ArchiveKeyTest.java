@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.keys.Keyring;
 import io.tidemark.server.provenance.SignedSince;
 import io.tidemark.server.provenance.SigningNode;
+import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -176,6 +178,63 @@ class ArchiveKeyTest {
 
     under(first).put(node.revocationName(north), node.get(node.revocationName(south)));
     assertThatThrownBy(under(first)::revocations).hasMessageContaining("was changed");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A holder of the archive's key can forge a take-over, which stops the cluster",
+      failsWith = "the successor")
+  void aTakeOverThatNoNodeHasSignedStopsNobody() throws IOException {
+    Archive forger = under(first).in(5);
+    ArchiveIdentity.add(forger, ArchiveIdentity.Kind.TAKEOVER, "6-1.1", new byte[0]);
+
+    assertThat(ArchiveIdentity.read(asANodeOf(authority)).all(ArchiveIdentity.Kind.TAKEOVER))
+        .as("the successor")
+        .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A restore applies a revocation that a holder of the archive's key has added",
+      failsWith = "the revoked")
+  void aRestoreAppliesNoRevocationThatNoNodeMade() throws IOException {
+    under(first).putRevocation(Bytes.utf8("south"), Bytes.EMPTY);
+
+    assertThat(under(first).checkedBy(SigningNode.signersIn(folder, authority)).revocations())
+        .as("the revoked")
+        .isEmpty();
+  }
+
+  @Test
+  void aChunkThatContradictsTheLogAndThatNoNodeHasSignedIsWrittenAgain() throws IOException {
+    Archive archive = asANodeOf(authority);
+    var cluster =
+        new ArchivedCluster(
+            archive, new MemoryEngine(), LogPosition.ORIGIN, null, new Random(1), folder);
+    cluster.keepsLog = true;
+    cluster.commit();
+    cluster.settle();
+    LogChunk real = archive.lastChunk().orElseThrow();
+    under(first).put(new LogChunk(real.end(), real.hash() + 1, real.terms(), 0, real.entries()));
+
+    cluster.nodes.getFirst().restart(TxId.ZERO);
+    cluster.settle();
+
+    assertThat(archive.lastChunk()).contains(real);
+    assertThat(cluster.damage.getFirst()).hasMessageContaining("was changed");
+  }
+
+  @Test
+  void anotherAuthoritysObjectIsNoDamageAndIsReadOnceTheRunningNodeHasThatAuthority()
+      throws IOException {
+    var second = CertificateAuthority.create(authority.cluster());
+    asANodeOf(second).put(chunk, PAID);
+    Archive running = asANodeOf(authority);
+    assertThatThrownBy(() -> running.get(chunk)).isExactlyInstanceOf(IOException.class);
+
+    var _ = SigningNode.signersIn(folder, second);
+
+    assertThat(running.get(chunk)).isEqualTo(PAID);
   }
 
   private Archive asANodeOf(CertificateAuthority issuer) throws IOException {

@@ -2,7 +2,9 @@ package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
+import io.tidemark.known.KnownIssue;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -25,6 +27,16 @@ class OwnDiskTest {
 
     assertThat(real.holdsTheArchive()).isFalse();
     assertThat(trial.holdsTheArchive()).isTrue();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A lone node on loopback archives to a bare mount point with only a warning",
+      failsWith = "the refusal")
+  void aBareMountPointIsRefusedOnLoopbackToo() {
+    var disk = new OwnDisk(mountPoint.toUri(), data, true);
+
+    assertThat(catchIOException(() -> disk.requireApart(true))).as("the refusal").isNotNull();
   }
 
   @Test

@@ -2,10 +2,12 @@ package io.tidemark.server.provenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Pem;
@@ -107,6 +109,28 @@ class EditedBackupTest {
 
     assertThat(judge(signed(cluster, 2500, node::sign), Signers.beside(caFile)).node())
         .isEqualTo("n1");
+  }
+
+  @Test
+  @KnownIssue(value = "A revoked node's key can sign a false backup", failsWith = "the refusal")
+  void aBackupThatAStolenKeySignsAfterItsRevocationIsRefused() throws IOException {
+    String serial = judge(signed(cluster, 2500, node::sign), Signers.UNKNOWN).certificate();
+    Files.writeString(folder.resolve("revoked"), serial);
+    Signers signers = SigningNode.signersIn(folder, authority);
+
+    assertThat(catchIOException(() -> judge(signed(cluster, 7500, node::sign), signers)))
+        .as("the refusal")
+        .isNotNull();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "With no folder, an upgraded cluster's edited backup passes for an old one",
+      failsWith = "the refusal")
+  void aBackupWhoseSignatureWasRemovedIsRefusedWithNoFolder() {
+    assertThat(catchIOException(() -> judge(unsigned("tm-0123456789ab"), Signers.UNKNOWN)))
+        .as("the refusal")
+        .isNotNull();
   }
 
   private Signers upgradedAt(TxId id, CertificateAuthority old) throws IOException {

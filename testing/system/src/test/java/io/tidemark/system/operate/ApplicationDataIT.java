@@ -17,6 +17,7 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -72,6 +73,18 @@ class ApplicationDataIT {
   static void stop() {
     north.close();
     cluster.close();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A node signs an export's hash without having seen its rows",
+      failsWith = "the signature")
+  void noNodeSignsAnExportThatItsRowsDoNotGive() throws IOException {
+    try (TidemarkClient eve = connect("eve")) {
+      String madeUp = "{\"at\":\"%s\",\"sha256\":\"%s\"}".formatted(half, "0".repeat(64));
+
+      assertThat(eve.admin().reportAct("export", madeUp)).as("the signature").isEmpty();
+    }
   }
 
   @Test

@@ -1,17 +1,24 @@
 package io.tidemark.system.operate;
 
+import static com.google.common.primitives.Bytes.indexOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.client.Feed;
+import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.LocalCluster;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -97,10 +104,7 @@ class ArchiveRepairIT {
       String node = names.getFirst();
       notes.outgrowTheLogOf(names, ROWS);
       cluster.process(node).stop();
-      Path oldest = valueFiles(notes, node).getFirst();
-      byte[] bytes = Files.readAllBytes(oldest);
-      bytes[1000] ^= 1;
-      Files.write(oldest, bytes);
+      flipABitOf(valueFiles(notes, node).getFirst());
       cluster.start(names);
 
       for (int number = 0; number < ROWS; number++) {
@@ -110,6 +114,76 @@ class ArchiveRepairIT {
       assertThat(cluster.process(node).log())
           .content()
           .contains("A read has met damage", "Rebuilding it from the archive");
+    }
+  }
+
+  @Test
+  void aStateIsNotGivenUpForOneThatNeedsRottenLog() throws IOException {
+    try (var cluster = startArchived(1);
+        var notes = Notes.in(cluster)) {
+      var shell = new Shell(folder);
+      String node = cluster.file().names().getFirst();
+      notes.outgrowTheLogOf(List.of(node), ROWS);
+      notes.write(ROWS, ROWS + 2);
+      shell.ok("tidemark archive sync --dir c --wait 200");
+      cluster.process(node).stop();
+      flipABitOf(valueFiles(notes, node).getFirst());
+      cluster.start(List.of(node));
+      Bytes lately = Notes.noise(ROWS).slice(0, 32);
+      for (Path segment : notes.files(node, "log", ".seg")) {
+        int at = indexOf(Files.readAllBytes(segment), lately.array());
+        if (at >= 0) {
+          flipABitOf(segment, at);
+        }
+      }
+
+      var _ = shell.run("tidemark compare --dir c --timeout 5");
+
+      shell.eventually("cat " + cluster.process(node).log(), "log no longer reaches back");
+      notes.assertHas(ROWS);
+      notes.assertHas(ROWS + 1);
+    }
+  }
+
+  @Test
+  void aStateIsNotRebuiltOnALogThatMayHaveLostCommits() throws IOException {
+    try (var cluster = startArchived(2);
+        var notes = Notes.in(cluster)) {
+      List<String> names = cluster.file().names();
+      String node = names.getFirst();
+      Path unarchived = writeWhatTheArchiveNeverGets(notes, node);
+      killAndDeleteTheTables(notes);
+      flipABitOf(unarchived, 100_000);
+      Files.move(folder.resolve("unmounted"), folder.resolve("c/archive"));
+
+      cluster.start(List.of(node));
+
+      new Shell(folder).eventually("cat " + cluster.process(node).log(), "must be confirmed first");
+      assertThat(cluster.process(node).log()).content().doesNotContain("Rebuilding it");
+    }
+  }
+
+  @Test
+  void feedsThatHangOnTheArchiveHoldUpNoLiveFeedAndNoScan() throws Exception {
+    try (var cluster = startArchived(1);
+        var notes = Notes.in(cluster);
+        var hanging = Closer.create()) {
+      var shell = new Shell(folder);
+      notes.outgrowTheLogOf(cluster.file().names(), ROWS);
+      // Opening a pipe that has no writer never returns.
+      shell.ok("sh -c 'for f in c/archive/*/*/log/*/*/*; do mkfifo pipe && mv pipe $f; done'");
+      for (int i = 0; i < 24; i++) {
+        Feed old = notes.client().feed(TxId.ZERO, List.of("notes"));
+        hanging.register(old::close);
+        assertThat(old.poll(Duration.ofMillis(10))).isEmpty();
+      }
+
+      try (Feed live =
+          notes.client().feed(notes.client().version(View.LINEARIZABLE), List.of("notes"))) {
+        notes.write(1);
+        assertThat(live.poll(Notes.PATIENCE)).hasSize(1);
+      }
+      shell.ok("tidemark compare --dir c");
     }
   }
 
@@ -166,6 +240,31 @@ class ArchiveRepairIT {
   private LocalCluster startArchived(int voters) throws IOException {
     var options = Notes.withShortLog().voters(voters).archiveInFolder(null);
     return options.folder(folder.resolve("c")).start();
+  }
+
+  /** Unmounts the archive, and returns a finished segment of the log that it lacks. */
+  private Path writeWhatTheArchiveNeverGets(Notes notes, String node) throws IOException {
+    notes.outgrowTheLogOf(notes.cluster().file().names(), ROWS);
+    Files.move(folder.resolve("c/archive"), folder.resolve("unmounted"));
+    Path last = notes.files(node, "log", ".seg").getLast();
+    notes.write(ROWS, 2 * ROWS);
+    List<Path> later =
+        notes.files(node, "log", ".seg").stream().filter(file -> file.compareTo(last) > 0).toList();
+    assertThat(later).hasSizeGreaterThan(1);
+    return later.getFirst();
+  }
+
+  private static void flipABitOf(Path file) throws IOException {
+    flipABitOf(file, 1000);
+  }
+
+  private static void flipABitOf(Path file, long offset) throws IOException {
+    try (var open = new RandomAccessFile(file.toFile(), "rw")) {
+      open.seek(offset);
+      int sound = open.read();
+      open.seek(offset);
+      open.write(sound ^ 1);
+    }
   }
 
   private static void killAndDeleteTheTables(Notes notes) throws IOException {

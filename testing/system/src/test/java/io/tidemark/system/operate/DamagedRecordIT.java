@@ -134,8 +134,17 @@ class DamagedRecordIT {
   void aRepairFromTheArchiveKeepsTheNodesOwnSoundFiles() throws IOException {
     try (var cluster = start(1);
         var notes = Notes.in(cluster)) {
-      long funded = fundAndArchiveACopy(notes);
+      var shell = new Shell(folder);
+      long funded = fund(notes);
       String node = cluster.file().names().getFirst();
+      Await.until(
+          "a finished file", Notes.PATIENCE, () -> fileWith(funded, notes, node).isPresent());
+      shell.ok("tidemark archive sync --dir c --wait 200");
+      notes.outgrowTheLogOf(List.of(node), 24);
+      // A sync replaces a copy that has lost its pieces, and the new one names the file.
+      Await.until("a copy", Notes.PATIENCE, () -> !archived("state_twin").isEmpty());
+      shell.ok("sh -c 'mv c/archive/*/*/pieces* .'");
+      shell.ok("tidemark archive sync --dir c --wait 200");
       cluster.process(node).stop();
       deleteChunkWith(funded, "log");
       deleteChunkWith(funded, "log_twin");
@@ -145,7 +154,7 @@ class DamagedRecordIT {
 
       cluster.start(List.of(node));
 
-      new Shell(folder).eventually("tidemark ledger statement --dir c north/a", "." + funded + " ");
+      shell.eventually("tidemark ledger statement --dir c north/a", "." + funded + " ");
       assertThat(cluster.process(node).log()).content().contains("Rebuilding it from the archive");
     }
   }

@@ -1,0 +1,39 @@
+package io.tidemark.server.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.LogReader;
+import io.tidemark.store.engine.MemoryEngine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WholeLogTest {
+  @Test
+  void entriesThatAreDamagedInTheNodesLogComeFromTheArchive(@TempDir Path scratch)
+      throws IOException {
+    var random = new Random(1);
+    var archive = new Archive(new FaultyStore(random), ArchiveKey.generate(), "c", 0);
+    var cluster =
+        new ArchivedCluster(archive, new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
+    cluster.commit();
+    cluster.settle();
+    LogReader rotten =
+        Reflection.newProxy(
+            LogReader.class,
+            (_, _, _) -> {
+              throw new DamagedLogException("a bit has flipped");
+            });
+    var archived =
+        new ArchiveReader(new ArchivedLog(archive, _ -> {}), cluster.retention(), Reading.APPENDS);
+
+    var log = new WholeLog(rotten, cluster::terms, archived, () -> false);
+
+    assertThat(log.read(0, 1).getFirst().lastId()).isEqualTo(cluster.committed.position());
+  }
+}
