@@ -83,4 +83,4 @@ Heads stay until the retention deletes their chunks.
 
 - If all nodes are lost, and the archive loses chunks and heads from after the folder's last `sync` or `status`, it looks like that of a cluster which stopped earlier. Clients' heads then get `LOST`.
 - An unreadable last chunk that 0.2.0 wrote, or whose head and announcement are both gone too, still keeps a node waiting that has not read it. `archive move` leaves it behind.
-- The parent learns of a take-over only from the archive. What it commits until then, or while it cannot reach the archive, is not in its successor.
+- The parent learns of a take-over from the archive or [from its successor](bugs/replaced-cluster-is-not-told.md). What it commits until then is not in its successor.

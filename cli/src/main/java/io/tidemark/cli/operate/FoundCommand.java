@@ -43,7 +43,7 @@ public final class FoundCommand implements Callable<Integer> {
       names = "--take-over",
       description =
           "This is the real restore, and no rehearsal. The new cluster then writes to the archive,"
-              + " later restores follow it, and the old cluster stops.")
+              + " later restores follow it, and the old cluster is told to stop.")
   boolean takesOver;
 
   @Override

@@ -5,7 +5,11 @@ import io.tidemark.admin.FolderKeyrings;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.admin.UnreportedActs;
+import io.tidemark.api.history.Epoch;
+import io.tidemark.cli.user.HeadFile;
+import io.tidemark.client.KeptHeads;
 import io.tidemark.server.archive.ArchiveKey;
+import io.tidemark.server.archive.ParentCluster;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
@@ -285,9 +289,18 @@ public final class InitCommand implements Callable<Integer> {
       cluster.leaveNotesForRestore(node);
       keyrings.handTo(node);
       ArchiveConfig parents = old.getFirst().archive();
+      describeParent(old).writeBeside(cluster.configFile(node));
       SeenArchive.handOn(from, parents == null ? null : parents.url(), cluster.configFile(node));
     }
     return cluster;
+  }
+
+  private ParentCluster describeParent(List<NodeConfig> old) throws IOException {
+    KeptHeads heads = HeadFile.keptFor(old.getFirst().cluster(), oldFolder());
+    return new ParentCluster(
+        old.getFirst().members().stream().map(member -> member.peer().toString()).toList(),
+        heads.committed(),
+        heads.epoch().map(Epoch::firstTerm).orElse(0L));
   }
 
   private Path oldFolder() {

@@ -14,6 +14,7 @@ import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
+import io.tidemark.server.archive.ParentCluster;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.audit.ActsFile;
 import io.tidemark.server.config.ArchiveConfig;
@@ -30,9 +31,11 @@ import io.tidemark.store.history.Restore;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
@@ -277,6 +280,7 @@ public final class RestoreCommand implements Callable<Integer> {
       ArchiveRestore restore = until(source, Long.MAX_VALUE);
       restore.requireEndAtOrAfter(
           SeenArchive.ofParent(files.getLast()).map(SeenArchive::reached).orElse(TxId.ZERO));
+      judgeEnd(restore);
       return restore;
     }
     if (to.matches("[0-9.]+")) {
@@ -294,6 +298,21 @@ public final class RestoreCommand implements Callable<Integer> {
           "--to takes an ID such as 2.451, or a time with its zone such as 2027-03-01T17:00:00Z",
           e);
     }
+  }
+
+  /** An archive cannot show that it has lost its end, so this says what else is known of that. */
+  private void judgeEnd(ArchiveRestore restore) throws IOException {
+    ParentCluster parent = ParentCluster.beside(files.getLast());
+    parent.requireItsEpochAt(restore.end());
+    PrintWriter err = requireNonNull(spec).commandLine().getErr();
+    long millis = restore.latestMillis();
+    if (millis > 0) {
+      err.printf(
+              "The archive's last transaction is dated %s. Whatever the old cluster committed later is not restored.%n",
+              Instant.ofEpochMilli(millis))
+          .flush();
+    }
+    parent.lossAfter(restore.end()).ifPresent(loss -> err.println("Warning: " + loss));
   }
 
   private ArchiveRestore until(Archive source, long millis) throws IOException {

@@ -32,14 +32,14 @@ final class RestoreSuccession {
       names = "--take-over",
       description =
           "This is the real restore, and no rehearsal. The new cluster then writes to the archive,"
-              + " later restores follow it, and the old cluster stops.")
+              + " later restores follow it, and the old cluster is told to stop.")
   boolean takesOver;
 
   @Option(
       names = "--old-archive-lost",
       description =
           "Take over though the old cluster's archive is out of reach. Its revocations are then not"
-              + " applied, and nothing stops the old cluster.")
+              + " applied, and it cannot stop the old cluster.")
   boolean isOldArchiveLost;
 
   /** The places of the parent's archive that have been reached. */
@@ -78,7 +78,7 @@ final class RestoreSuccession {
       }
     }
     SeenArchive parent = SeenArchive.ofParent(configFile).orElse(null);
-    if (parent != null && parent.url() != null && !parent.mayBeAt(own.url())) {
+    if (parent != null && parent.url() != null) {
       findParent(heir, parent.url(), takesOver && source == null && !isOldArchiveLost);
     }
     places.addAll(parents);
@@ -98,7 +98,7 @@ final class RestoreSuccession {
       if (isNeeded) {
         throw new IOException(
             ("the old cluster's archive %s cannot be read: %s. It has the latest revocations, and"
-                    + " only it can stop the old cluster. Bring it back, or give --old-archive-lost")
+                    + " it stops the old cluster. Bring it back, or give --old-archive-lost")
                 .formatted(lastKnown, e.getMessage()),
             e);
       }
@@ -142,6 +142,7 @@ final class RestoreSuccession {
         return "Began a new archive in %s. %s".formatted(own.url(), parentsFault).strip()
             + System.lineSeparator();
       }
+      succession.declareReal(term);
       for (URI place : parents) {
         heir.succeed(place, term, done.restored(), now);
       }

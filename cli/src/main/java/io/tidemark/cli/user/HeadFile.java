@@ -19,7 +19,7 @@ import java.nio.file.StandardCopyOption;
  * The file in which commands keep one cluster's heads. Any number of commands may share it: each
  * adds its own changes under a lock, and replaces the file in one step.
  */
-final class HeadFile {
+public final class HeadFile {
   /** A file lock keeps other processes out, but not this one's other threads. */
   private static final Object IN_PROCESS = new Object();
 
@@ -43,6 +43,11 @@ final class HeadFile {
         Files.isWritable(folder) && (Files.notExists(lock(first)) || Files.isWritable(lock(first)));
     Path used = writable ? first : second;
     return new HeadFile(used, read(Files.exists(used) ? used : writable ? second : first));
+  }
+
+  /** What the commands that were given a cluster's folder have seen Committed. */
+  public static KeptHeads keptFor(String cluster, Path folder) throws IOException {
+    return of(cluster, folder, usersFolder()).saved();
   }
 
   /** Where the XDG rules put a user's state. */

@@ -98,6 +98,12 @@ final class ArchiveAccess {
     return WRITES;
   }
 
+  /** Whether the last decision found this incarnation declared to be the real cluster. */
+  boolean isDeclaredReal() {
+    return checked != null
+        && checked.first(ArchiveIdentity.Kind.DECLARED, archive.incarnation()).isPresent();
+  }
+
   /** The recoveries that the last decision found. */
   Epochs epochs() {
     return checked == null ? Epochs.NONE : Epochs.of(checked);
@@ -108,7 +114,12 @@ final class ArchiveAccess {
     if (identity.isArriving()) {
       throw Succession.unfinishedMove();
     }
-    if (new Succession(archive, identity).wasRedone(self.firstTerm())) {
+    var succession = new Succession(archive, identity);
+    Optional<String> successor = succession.successor();
+    if (successor.isPresent()) {
+      return new Decision(Use.STOPS, successor.get());
+    }
+    if (succession.wasRedone(self.firstTerm())) {
       return new Decision(
           Use.STOPS, "the archive was taken over by a later restore into this cluster's folder");
     }

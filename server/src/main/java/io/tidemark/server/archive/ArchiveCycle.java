@@ -231,6 +231,10 @@ public final class ArchiveCycle {
    * revoked this one's nodes.
    */
   public Set<String> revocationKeys(Set<String> known) throws IOException {
+    return revocationKeys(archive, known);
+  }
+
+  static Set<String> revocationKeys(Archive archive, Set<String> known) throws IOException {
     if (Succession.of(archive).isEmpty()) {
       throw ArchiveAccess.notThere();
     }

@@ -33,6 +33,11 @@ record ArchiveIdentity(List<Entry> records, List<Entry> unproved, List<Entry> do
     HISTORY("[0-9a-f]{32}"),
     /** It succeeds all earlier ones. The value is its first term, a dash and the restored ID. */
     TAKEOVER("[0-9]{1,18}-[0-9]{1,18}\\.[0-9]{1,18}"),
+    /**
+     * An operator has declared it the real cluster, so it tells its parent's nodes to stop. The
+     * value is its first term.
+     */
+    DECLARED("[0-9]{1,18}"),
     /** It has been recovered. The value is that of an {@link Epochs.Recovery}. */
     RECOVERY("[0-9]{1,15}-[0-9]{1,18}\\.[0-9]{1,18}-[0-9]{1,18}"),
     /**

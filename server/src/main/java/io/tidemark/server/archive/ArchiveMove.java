@@ -191,7 +191,7 @@ public final class ArchiveMove {
       case LEFT, ARRIVING -> false;
       case HISTORY, TAKEOVER -> isParents;
       case RECOVERY -> isOwn || Epochs.Recovery.of(record).term() < target.incarnation();
-      case LOST, FORKED -> isOwn || isParents;
+      case LOST, FORKED, DECLARED -> isOwn || isParents;
     };
   }
 

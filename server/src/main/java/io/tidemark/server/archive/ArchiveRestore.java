@@ -210,15 +210,8 @@ public final class ArchiveRestore {
    * quiet from one whose last commits were never archived.
    */
   public void requireLogPastTheTime() throws IOException {
-    var end = new TxId(terms.termAt(lastSeqno), lastSeqno);
-    long latest = 0;
-    for (Archive part : log.holdersOf(terms, lastSeqno)) {
-      latest =
-          latest > 0
-              ? latest
-              : latestMillis(part, id -> id.seqno() <= lastSeqno && holds(terms, id));
-    }
-    if (latest <= lastMillis) {
+    TxId end = end();
+    if (latestMillis() <= lastMillis) {
       throw new IOException(
           ("the archive ends at %s, and has nothing that is dated after that time, so commits from"
                   + " before it may be missing. For all that it has, restore to %1$s")
@@ -228,13 +221,29 @@ public final class ArchiveRestore {
 
   /** Refuses a restore to the archive's end, if the archive is known to have gone further. */
   public void requireEndAtOrAfter(TxId reached) throws IOException {
-    var end = new TxId(terms.termAt(lastSeqno), lastSeqno);
+    TxId end = end();
     if (end.compareTo(reached) < 0) {
       throw new IOException(
           ("the old cluster's archive once reached %s, and this one ends at %s. It has lost its"
                   + " end, or is an old copy. To do without the rest, restore to %2$s")
               .formatted(reached, end));
     }
+  }
+
+  /** The last ID that it may restore. */
+  public TxId end() {
+    return new TxId(terms.termAt(lastSeqno), lastSeqno);
+  }
+
+  /** The latest date through there, or 0 if the archive shows none. */
+  public long latestMillis() throws IOException {
+    for (Archive part : log.holdersOf(terms, lastSeqno)) {
+      long latest = latestMillis(part, id -> id.seqno() <= lastSeqno && holds(terms, id));
+      if (latest > 0) {
+        return latest;
+      }
+    }
+    return 0;
   }
 
   /** That of the last chunk that is whole, has a time and ends at an ID that is wanted, or 0. */

@@ -6,6 +6,7 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
@@ -33,12 +34,13 @@ public interface ArchiveService extends AutoCloseable {
       LogReader log,
       HeadSigner signer,
       Peers peers,
+      Revocations revocations,
       LongSupplier clock)
       throws IOException {
     ArchiveConfig archive = config.archive();
     return archive == null
-        ? new NoArchive(log)
-        : new LiveArchive(config, archive, engine, log, signer, peers, clock);
+        ? NoArchive.of(log, peers.dismissals())
+        : new LiveArchive(config, archive, engine, log, signer, peers, revocations, clock);
   }
 
   /**

@@ -14,7 +14,9 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,14 @@ final class ArchiveWatch {
 
   private volatile Look latest = new Look(null, SILENT, 0);
   private volatile boolean isWaived;
+  private volatile boolean isDeclaredReal;
+
+  /** Where the archive is now, and so where the undoing of a dismissal would show. */
+  private volatile String presentUrl;
+
+  /** A successor's own word that it has taken over, which it repeats while it runs. */
+  private final AtomicReference<@Nullable Look> dismissal = new AtomicReference<>();
+
   private volatile Epochs epochs = Epochs.NONE;
   private volatile Optional<LogPosition> end = Optional.empty();
   private volatile Optional<LogPosition> contradiction = Optional.empty();
@@ -70,6 +80,7 @@ final class ArchiveWatch {
   ArchiveWatch(Archive archive, URI url, ArchiveAccess access, Disk notes, LongSupplier nanoClock) {
     this.archive = archive;
     this.url = url.toString();
+    presentUrl = this.url;
     this.access = access;
     this.clock = nanoClock;
     stopNote = MetaFile.ofText(notes, "stopped", STOP_NOTE, StopNote::text, StopNote::parse);
@@ -91,11 +102,12 @@ final class ArchiveWatch {
    * @param checked how far this node has compared the archive with its log
    */
   void look(ArchiveAccess.Self self, TxId checked) throws IOException {
-    if (isStoppedElsewhere) {
+    if (isStoppedElsewhere || keepsDismissal()) {
       return;
     }
     try {
       Decision decision = access.decide(self);
+      isDeclaredReal = decision.use() == Use.WRITES && access.isDeclaredReal();
       ArchiveEvidence found =
           switch (decision.use()) {
             case WRITES -> heads(checked);
@@ -118,6 +130,31 @@ final class ArchiveWatch {
     }
   }
 
+  /** Stops this node until the successor has fallen silent, and the archive shows no take-over. */
+  void dismiss(String reason) {
+    dismissal.set(new Look(Use.STOPS, without(State.TAKEN_OVER, reason), clock.getAsLong()));
+  }
+
+  void noteMoveTo(URI place) {
+    presentUrl = place.toString();
+  }
+
+  /** Notes a dismissal as the archive's own word would be, and says whether it is still fresh. */
+  private boolean keepsDismissal() {
+    Look heard = dismissal.get();
+    if (heard == null) {
+      return false;
+    }
+    publish(Use.STOPS, heard.evidence);
+    stopNote.tryUpdate(new StopNote(heard.evidence.detail(), presentUrl));
+    return clock.getAsLong() - heard.nanos <= FRESH_NANOS || !dismissal.compareAndSet(heard, null);
+  }
+
+  /** Whether this cluster had replaced its parent when it last reached the archive. */
+  boolean isDeclaredReal() {
+    return isDeclaredReal;
+  }
+
   /** Whether the latest look allowed this use. */
   boolean allows(Use use) {
     return latest.use == use;
@@ -125,7 +162,7 @@ final class ArchiveWatch {
 
   /** It never waits, and gives the same object for as long as nothing changes. */
   ArchiveEvidence evidence() {
-    Look look = latest;
+    Look look = Objects.requireNonNullElse(dismissal.get(), latest);
     boolean isStale = look.use == Use.WRITES && clock.getAsLong() - look.nanos > FRESH_NANOS;
     if (look.use != null && !isStale) {
       return look.evidence;

@@ -10,16 +10,16 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * A restored cluster, towards its own archive and its parent's. Those may be in two places, and
- * only a record in the parent's can stop the parent.
+ * A restored cluster, towards its own archive and its parent's. Those may be in two places, and the
+ * parent reads only its own.
  *
  * @param url that of its own archive
  */
 public record Heir(Places places, URI url) {
   /** All that can be said of a parent whose archive has the record. */
   public static final String PARENT_IS_TOLD =
-      "A node of the old cluster stops when it next reaches its archive. One that cannot reach it"
-          + " goes on confirming writes, so make sure that they are all off.";
+      "A node of the old cluster stops once it reaches its archive, or a new node reaches it. Until"
+          + " then it may confirm writes, so make sure that they are all off.";
 
   /** Opens archives as the restored cluster's incarnation sees them. */
   public interface Places {
@@ -38,7 +38,7 @@ public record Heir(Places places, URI url) {
 
   /** What to say of a parent whose archive could not be given the record. */
   public static String parentIsNotTold(URI url, IOException why) {
-    return ("The old cluster's archive %s could not be used (%s). So nothing stops the old cluster:"
+    return ("The old cluster's archive %s could not be used (%s). So the old cluster may run on:"
             + " stop it yourself, and repeat the revocations that only that archive has.")
         .formatted(url, why.getMessage());
   }

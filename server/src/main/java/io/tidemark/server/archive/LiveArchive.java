@@ -18,6 +18,7 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Report;
@@ -42,7 +43,6 @@ import io.tidemark.store.posting.RetiredRuns;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -89,6 +89,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private static final String TWINS_JOB = "giving each object a second copy";
   private static final Duration TWINS_PAUSE = Duration.ofDays(1);
   private static final int TWINNED_BYTES_PER_SECOND = 16 << 20;
+  private static final String PARENT_JOB = "telling the old cluster of the take-over";
+  private static final String SUCCESSOR_JOB = "looking for a take-over in its new place";
+  private static final String INHERITING_JOB = "reading the old cluster's revocations";
   private static final String KEYS_JOB = "reading its keys";
   private static final String KEY_QUESTION = "key ";
   private static final String PLACE_JOB = "comparing its place with the other nodes'";
@@ -129,6 +132,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final ArchiveRetention retention;
   private final SharedPlace shared;
   private final Calls tokens;
+  private final TakeOvers takeOvers;
   private final Engine engine;
   private final Attestor attestor;
   private final Signers signers;
@@ -150,6 +154,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       LogReader log,
       HeadSigner signer,
       Peers peers,
+      Revocations inForce,
       LongSupplier clock)
       throws IOException {
     this.config = config;
@@ -185,6 +190,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       }
     }
     jobs = jobsOf(cycle.writer());
+    takeOvers = new TakeOvers(config, settings, archive, watch, peers, inForce);
     tokens = peers.openCalls(Topic.ARCHIVE, (_, question) -> answer(question));
   }
 
@@ -216,11 +222,14 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   public void start(ReplicaService running, Supplier<List<Row>> revocations) {
     replica = running;
     threads.execute(() -> repeat(LOG_JOB, () -> takeLog(revocations), wake));
+    threads.execute(() -> repeat(PARENT_JOB, this::greetParent, new Semaphore(0)));
+    threads.execute(() -> repeat(SUCCESSOR_JOB, this::lookForSuccessor, new Semaphore(0)));
     threads.execute(() -> repeat(STATE_JOB, this::takeState, new Semaphore(0)));
     threads.execute(() -> repeat(INDEX_JOB, this::takeIndex, new Semaphore(0)));
     threads.execute(() -> repeat(SURVEY_JOB, this::survey, new Semaphore(0)));
     threads.execute(
         () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
+    threads.execute(() -> repeat(INHERITING_JOB, this::inheritRevocations, new Semaphore(0)));
     threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
     threads.execute(() -> repeat(MOVE_JOB, this::findLeftBehind, new Semaphore(0)));
     threads.execute(() -> repeat(TWINS_JOB, this::copyLoneObjects, new Semaphore(0)));
@@ -279,6 +288,24 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
         jobs = jobsOf(cycle.writer());
       }
     }
+  }
+
+  private Duration greetParent() throws IOException {
+    takeOvers.greetParent(replicaStatus().terms().incarnation().term());
+    return IDLE_PAUSE;
+  }
+
+  private Duration lookForSuccessor() {
+    takeOvers.lookWhereItMoved();
+    return IDLE_PAUSE;
+  }
+
+  private Duration inheritRevocations() throws IOException {
+    if (!watch.allows(Use.WRITES)) {
+      return BUSY_PAUSE;
+    }
+    takeOvers.inheritRevocations(replicaStatus().terms().incarnation().term());
+    return REVOCATIONS_PAUSE;
   }
 
   private Duration takeState() throws IOException {
@@ -452,41 +479,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     }
     TxId mark = replicaStatus.terms().incarnation();
     var restored = new TxId(replicaStatus.terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
-    return CompletableFuture.supplyAsync(() -> takeOver(mark.term(), restored), threads);
-  }
-
-  private synchronized String takeOver(long firstTerm, TxId restored) {
-    try {
-      Succession succession = Succession.of(archive);
-      if (succession.isEmpty()) {
-        throw ArchiveAccess.notThere();
-      }
-      succession.takeOver(firstTerm, restored, System.currentTimeMillis());
-      wake.release();
-      return "This cluster has taken the archive over. " + tellParent(firstTerm, restored);
-    } catch (Succession.ConflictException e) {
-      throw TidemarkException.badRequest(ArchiveHealth.reasonOf(e));
-    } catch (IOException e) {
-      throw TidemarkException.unavailable(
-          "cannot take the archive over: " + ArchiveHealth.reasonOf(e));
-    }
-  }
-
-  /**
-   * Records the take-over in the parent's archive too, if that is elsewhere. Returns the outcome.
-   */
-  private String tellParent(long firstTerm, TxId restored) throws IOException {
-    SeenArchive parent = SeenArchive.ofParent(config.tls().ca()).orElse(null);
-    URI lastKnown = parent == null || parent.mayBeAt(settings.url()) ? null : parent.url();
-    if (lastKnown != null) {
-      Heir heir = Heir.of(config, settings);
-      try {
-        heir.succeed(heir.findParent(lastKnown), firstTerm, restored, System.currentTimeMillis());
-      } catch (IOException e) {
-        return Heir.parentIsNotTold(lastKnown, e);
-      }
-    }
-    return Heir.PARENT_IS_TOLD;
+    return CompletableFuture.supplyAsync(() -> takeOvers.takeOver(mark.term(), restored), threads)
+        .whenComplete((_, _) -> wake.release());
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.server.peer.Dismissals;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.posting.RetiredReader;
 import io.tidemark.wire.v1.ArchiveStatus;
@@ -15,11 +16,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** For a node whose configuration names no archive. */
-record NoArchive(LogReader local) implements ArchiveService {
+record NoArchive(LogReader local, AtomicReference<ArchiveEvidence> heard)
+    implements ArchiveService {
+  /** A successor's word stops the node until its restart. */
+  static NoArchive of(LogReader local, Dismissals dismissals) {
+    var heard = new AtomicReference<>(ArchiveEvidence.NONE);
+    dismissals.onTakeOver(
+        reason ->
+            heard.set(new ArchiveEvidence(ArchiveEvidence.State.TAKEN_OVER, List.of(), reason)));
+    return new NoArchive(local, heard);
+  }
+
   @Override
   public void start(ReplicaService replica, Supplier<List<Row>> revocations) {}
 
@@ -40,7 +52,7 @@ record NoArchive(LogReader local) implements ArchiveService {
 
   @Override
   public ArchiveEvidence evidence() {
-    return ArchiveEvidence.NONE;
+    return heard.get();
   }
 
   @Override

@@ -134,6 +134,11 @@ public final class Succession {
     }
   }
 
+  /** Records that the take-over is an operator's order, and not only a new archive's beginning. */
+  public void declareReal(long firstTerm) throws IOException {
+    ArchiveIdentity.add(archive, Kind.DECLARED, Long.toString(firstTerm), new byte[0]);
+  }
+
   /** The last term in which a cluster that writes here was seen to have forked, or 0. */
   public long forkedTerm() {
     return identity.all(Kind.FORKED).stream()

@@ -181,6 +181,7 @@ final class Assembly implements AutoCloseable {
                   storage.log().reader(),
                   signer,
                   peers,
+                  revocations,
                   BootClock::nowNanos));
       var core = new CoreThread(peers.loop(), onFailure);
       var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());

@@ -2,9 +2,11 @@ package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -169,6 +171,21 @@ class AbandonedRestoreTest {
     restoredTo(commit(old)).takeOver();
 
     assertThatThrownBy(rehearsal::takeOver).hasMessageContaining("restored after this cluster's");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "with no word from outside, an archive that has lost its end looks whole",
+      failsWith = "a restore from an old copy")
+  void aRestoreFromAnOldCopyOfTheArchiveIsRefused() throws IOException {
+    var mirror = new FaultyStore(random);
+    mirror.objects.putAll(store.objects);
+    commit(old);
+
+    var copy = new Archive(mirror, archive.key(), "c", 0);
+    assertThat(catchThrowable(() -> ArchiveRestore.to(copy, Long.MAX_VALUE)))
+        .as("a restore from an old copy")
+        .isNotNull();
   }
 
   private static void upgrade(ArchivedCluster cluster) throws IOException {

@@ -10,6 +10,7 @@ import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.history.SignedHead;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.archive.ArchiveAccess.Self;
@@ -188,6 +189,14 @@ class ArchiveAccessTest {
   }
 
   @Test
+  void aTakeOverAlsoStopsAParentThatOnlyReads() throws IOException {
+    found();
+    Succession.of(archive.in(6000)).takeOver(7000, CUT, 7000);
+
+    assertThat(use(successors, RESTORED)).isEqualTo(Use.STOPS);
+  }
+
+  @Test
   void aSuccessorTakesNeitherAnEmptyMountNorAnOldCopyForItsArchive() throws IOException {
     assertThatThrownBy(() -> use(successors, RESTORED)).hasMessageContaining("is not there");
 
@@ -325,6 +334,42 @@ class ArchiveAccessTest {
     Succession.of(third).takeOver(RESTORED_AT + 2, CUT, RESTORED_AT + 2);
 
     assertThat(use(successors, RESTORED)).isEqualTo(Use.STOPS);
+  }
+
+  @Test
+  void aSuccessorsWordStopsANodeUntilItFallsSilentAndTheArchiveShowsNoTakeOver()
+      throws IOException {
+    found();
+    ArchiveWatch watch = watch(archive);
+    watch.dismiss("taken over");
+    assertThat(watch.evidence().state()).isEqualTo(State.TAKEN_OVER);
+    watch.look(FOUNDED, TxId.ZERO);
+    assertThat(watch(archive).evidence().state()).isEqualTo(State.TAKEN_OVER);
+
+    nanos += Duration.ofMinutes(1).toNanos();
+    failALook(watch);
+    assertThat(watch.evidence().state()).isEqualTo(State.TAKEN_OVER);
+
+    watch.look(FOUNDED, TxId.ZERO);
+    assertThat(watch.evidence().state()).isEqualTo(State.REACHED);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "a replaced cluster that reaches neither its archive nor its successor goes on",
+      failsWith = "a parent that hears nothing")
+  void aParentThatIsCutOffFromEverythingStops() throws IOException {
+    found();
+    ArchiveWatch watch = watch(archive);
+    watch.look(FOUNDED, TxId.ZERO);
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
+
+    nanos += Duration.ofHours(1).toNanos();
+    failALook(watch);
+
+    assertThat(watch.evidence().state())
+        .as("a parent that hears nothing")
+        .isEqualTo(State.TAKEN_OVER);
   }
 
   private void failALook(ArchiveWatch watch) {

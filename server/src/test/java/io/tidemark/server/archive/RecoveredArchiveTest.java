@@ -16,6 +16,7 @@ import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -112,6 +113,20 @@ class RecoveredArchiveTest {
 
     assertThatThrownBy(() -> ArchiveRestore.to(archive, Long.MAX_VALUE))
         .hasMessageContaining("recovered after " + cut);
+  }
+
+  @Test
+  void theClustersFolderShowsARecoveryThatTheArchiveNeverHeardOf() throws IOException {
+    commit(old);
+    ArchivedCluster kept = recovered();
+    var folder = new ParentCluster(List.of(), kept.committed.position(), kept.term);
+    TxId givenUp = ArchiveRestore.to(archive, Long.MAX_VALUE).end();
+    assertThatThrownBy(() -> folder.requireItsEpochAt(givenUp))
+        .hasMessageContaining("was recovered");
+
+    commit(kept);
+
+    folder.requireItsEpochAt(ArchiveRestore.to(archive, Long.MAX_VALUE).end());
   }
 
   @Test

@@ -7,6 +7,8 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.consensus.rejoin.RecoveryOrder;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.TestNetwork;
@@ -23,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +147,21 @@ class RestorationTest {
     assertThatThrownBy(() -> Restoration.run(new Restore(in), early, Hindsight.NONE, false))
         .hasMessageContaining("Set the wrong clock right");
     assertThat(early.data()).doesNotExist();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "once the only clock is set back past a restore, two recoveries take one term",
+      failsWith = "the second recovery's term")
+  void recoveriesDifferThoughTheClockWasSetBackSinceTheRestore() throws IOException {
+    TxId mark = restore(backup, "n1").position();
+    Instant setBack = Instant.ofEpochMilli(mark.term()).minusSeconds(600);
+    var first = new RecoveryOrder(List.of(), List.of(), List.of(), 0, setBack);
+    var second = new RecoveryOrder(List.of(), List.of(), List.of(), 0, setBack.plusSeconds(300));
+
+    assertThat(second.termAfter(mark.term(), mark))
+        .as("the second recovery's term")
+        .isGreaterThan(first.termAfter(mark.term(), mark));
   }
 
   private NodeConfig successorOf(String cluster) throws IOException {

@@ -74,6 +74,41 @@ class ArchiveOwnerIT {
   }
 
   @Test
+  void aParentWithoutItsArchiveIsToldByItsSuccessorWhichTakesItsLastRevocation()
+      throws IOException {
+    try (var parent = options(1).archive(url("archive"), null).start()) {
+      String node = parent.file().names().getFirst();
+      shell.ok("tidemark cert issue --dir old --role member south");
+      shell.ok("tidemark archive sync --dir old");
+      parent.process(node).stop();
+      shell.ok("cp -r archive mirror");
+      parent.start(List.of(node));
+      shell.ok("tidemark put --dir old notes k unarchived");
+      shell.ok(
+          "tidemark init --dir new --from old --memory 256MiB --archive %s east=127.0.0.1:%d"
+              .formatted(url("own"), Ports.find(3)));
+      assertThat(
+              shell
+                  .run(
+                      "tidemark restore --archive %s new/east-1/node.toml".formatted(url("mirror")))
+                  .output())
+          .contains("are LOST", "Began a new archive");
+      shell.ok("tidemark cert revoke --dir old --name south");
+
+      try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
+        shell.eventually("tidemark status --dir new --json", WRITABLE);
+        shell.ok("mv archive unmounted");
+        assertThat(shell.ok("tidemark archive take-over --dir new")).contains("could not be used");
+        shell.eventually("tidemark status --dir old", "as one of its nodes says");
+
+        shell.ok("mv -T unmounted archive");
+        shell.ok("tidemark archive take-over --dir new");
+        assertThat(shell.ok("tidemark scan --dir new sys.revoked")).contains("name/south");
+      }
+    }
+  }
+
+  @Test
   void aRestoreNoticesALostEndAndARehearsalLeavesAnEmptiedPlaceEmpty() throws IOException {
     try (var _ = options(1).archive(url("archive"), null).start()) {
       shell.ok("tidemark put --dir old notes k first");
