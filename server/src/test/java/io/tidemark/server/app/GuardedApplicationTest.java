@@ -19,6 +19,7 @@ import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.RowChange;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.embedded.EmbeddedStore;
 import java.io.IOException;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ObjLongConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -282,5 +284,28 @@ class GuardedApplicationTest {
 
     assertThat(seen).containsExactly("inner", "outer", "inner");
     assertThat(contextLoader()).isEqualTo(before);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A row on which a function hangs keeps it from its application's other rows",
+      failsWith = "is not run for now")
+  void aRowOnWhichASweepHangsCostsOnlyThatRow() {
+    var isFirst = new AtomicBoolean(true);
+    var release = new CompletableFuture<Boolean>();
+    Sweep sweep =
+        guarded(
+                () -> {
+                  if (isFirst.getAndSet(false)) {
+                    release.join();
+                  }
+                })
+            .sweeps()
+            .getFirst();
+    assertThatThrownBy(() -> sweep.due().at(ROW)).hasMessageContaining("overran");
+    release.complete(true);
+
+    assertThat(sweep.due().at(new Row(Bytes.utf8("south/2"), KEY, TxId.ZERO)))
+        .isEqualTo(Instant.EPOCH);
   }
 }

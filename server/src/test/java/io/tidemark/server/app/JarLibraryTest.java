@@ -16,6 +16,8 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
+import io.tidemark.store.app.StoredVersion;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
@@ -276,5 +278,28 @@ class JarLibraryTest {
 
       assertThatThrownBy(library::requireUsableNames).hasMessageContaining(each.name());
     }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A node keeps every version that it has loaded until it restarts",
+      failsWith = "versions held while running")
+  void aRunningNodeHoldsNoMoreVersionsThanARestartedOne() throws IOException {
+    JarLibrary running = start();
+    for (int build = 0; build < 260; build++) {
+      Bytes jar = Bytes.wrap(Files.readAllBytes(shop("build " + build)));
+      running.add(
+          new StoredVersion(
+              List.of(StoredVersion.StoredJar.of(jar)),
+              List.of(Shop.class.getName()),
+              List.of("shop"),
+              false,
+              true),
+          List.of(jar));
+    }
+
+    assertThat(running.holdings().held().get("shop"))
+        .as("versions held while running")
+        .hasSameSizeAs(start().holdings().held().get("shop"));
   }
 }
