@@ -12,4 +12,4 @@ Kind: crash or hang. State: fixed.
 
 **Test.** `DamageTest.aDamagedHeaderOfAFlushedSegmentIsNoLoss`, seen to fail without the fix. The tester's case now serves.
 
-**Left as it is.** The same tester flipped a bit in `identity`, and a lone node refused to start. Nothing else shows which cluster the data is from, so it does not guess.
+**The identity.** The same tester flipped a bit in `identity`, and a lone node refused to start. Nothing else showed which cluster the data is from. There is now a second file, from which a start mends the first (`DataFolderTest.eitherRecordOfTheIdentityMendsTheOther`).

@@ -14,4 +14,4 @@ Kind: crash or hang. State: partly fixed.
 
 **Cost.** Data that is really damaged is opened five times before it is set aside.
 
-**What stays.** An error of `identity` alone that outlasts the five looks is taken for a bad sector. Nothing is lost: the data waits whole in `damaged/` until a peer's state has matched its checksums, and can be moved back.
+**What stays.** A damaged `identity` is now mended from its copy. An error of both files, on a disk whose log can be read, that outlasts the five looks is taken for a bad sector. Nothing is lost: the data waits whole in `damaged/` until a peer's state has matched its checksums, and can be moved back.

@@ -23,14 +23,18 @@ public final class DataFolder implements AutoCloseable {
   /** Where the folder's random ID is kept, with any founding order that it has been given. */
   public static final String LABEL_FOLDER = "disk";
 
-  private static final FileEnvelope IDENTITY = new FileEnvelope("TMID", 1, "data folder");
-  private static final String IDENTITY_FILE = "identity";
+  private static final String IDENTITY_FILE = IdentityFiles.NAME;
   private static final FileEnvelope MEMBERS = new FileEnvelope("TMMB", 1, "member list");
   private static final String MEMBERS_FILE = "members";
   private static final String LOCK_FILE = "lock";
   private static final String RESTORING_FILE = "restoring";
   private static final Set<String> ALLOWED_WHEN_NEW =
-      Set.of(LOCK_FILE, IDENTITY_FILE + ".new", "lost+found");
+      Set.of(
+          LOCK_FILE,
+          IDENTITY_FILE + ".new",
+          IdentityFiles.COPY,
+          IdentityFiles.COPY + ".new",
+          "lost+found");
 
   /** Closing any descriptor of a file drops the process's lock on it, so never open one twice. */
   private static final Set<Path> OPEN_HERE = ConcurrentHashMap.newKeySet();
@@ -184,6 +188,7 @@ public final class DataFolder implements AutoCloseable {
     if (found.isAbsent()) {
       identity().write(owner); // It was deleted while this process held the folder.
     }
+    found.ifSound().ifPresent(identity()::mend);
     return !found.isDamaged();
   }
 
@@ -193,8 +198,8 @@ public final class DataFolder implements AutoCloseable {
     identity().write(owner);
   }
 
-  private MetaFile<String> identity() {
-    return MetaFile.ofText(new FileDisk(path), IDENTITY_FILE, IDENTITY, text -> text, text -> text);
+  private IdentityFiles identity() {
+    return new IdentityFiles(new FileDisk(path));
   }
 
   /** The sorted names of the members, which count for as long as the log names none. */

@@ -186,6 +186,10 @@ final class LogScan {
             failures.put(name, e);
           }
         }
+      } catch (UnreadableException e) {
+        failures.put(name, e);
+        // No part of a file without its inode can answer, so another file must.
+        answers |= FailedRead.at(VoteFile.NAME, 0, 1).succeedsOn(disk);
       }
     }
     if (failures.size() > 1 || (!answers && !failures.isEmpty())) {
@@ -284,7 +288,9 @@ final class LogScan {
       }
       FailedRead cause = cursor.failedReadHere();
       boolean intact =
-          newest ? cause == null && !cursor.wasSyncedHere() : position.equals(expected);
+          newest
+              ? cause == null && !cursor.wasSyncedHere() && !SyncedMark.isBeyond(segment, disk)
+              : position.equals(expected);
       if (!intact) {
         noteLoss(cursor.describeDamage(), cause);
       }

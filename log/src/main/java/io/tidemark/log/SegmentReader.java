@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
+import io.tidemark.log.disk.UnreadableException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,12 +57,15 @@ final class SegmentReader implements LogReader {
         if (segment.retired) {
           continue;
         }
-        if (!Disk.isMissingFile(e)) {
+        if (!Disk.isMissingFile(e) && !(e instanceof UnreadableException)) {
           throw e;
         }
         // It may come back, as a volume does.
         segment.noteBadRecord(FailedRead.at(segment.fileName(), 0, 1));
-        throw segment.missing();
+        throw Disk.isMissingFile(e)
+            ? segment.missing()
+            : new DamagedLogException(
+                "log segment %s cannot be opened".formatted(segment.fileName()));
       }
     }
   }

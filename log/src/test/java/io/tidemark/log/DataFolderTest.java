@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,5 +53,18 @@ class DataFolderTest {
     DataFolder.open(folder.resolve("data"), "c1", "n1").close();
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(folder.resolve("data"))))
         .isEqualTo("rwx------");
+  }
+
+  @Test
+  void eitherRecordOfTheIdentityMendsTheOther() throws IOException {
+    for (String name : List.of("identity", "identity-copy", "identity", "identity")) {
+      try (var data = DataFolder.open(folder, "c1", "n1")) {
+        assertThat(data.identityIsSound()).isTrue();
+      }
+      Files.writeString(folder.resolve(name), "garbage");
+    }
+
+    assertThatThrownBy(() -> DataFolder.open(folder, "c2", "n1"))
+        .hasMessageContaining("belongs to node n1 of cluster c1");
   }
 }

@@ -114,10 +114,17 @@ public final class FileDisk implements Disk {
 
   private File openWith(String name, OpenOption... options) {
     Path path = folder.resolve(name);
-    try {
-      return new OpenFile(path, FileChannel.open(path, options));
-    } catch (IOException e) {
-      throw fullOrFailed("open", path, e);
+    for (int tries = 1; ; tries++) {
+      try {
+        return new OpenFile(path, FileChannel.open(path, options));
+      } catch (IOException e) {
+        if (!UnreadableException.isCauseOf(e) || List.of(options).contains(CREATE)) {
+          throw fullOrFailed("open", path, e);
+        }
+        if (tries == READ_TRIES) { // The lost sector holds the file's inode.
+          throw new UnreadableException(path.toString(), e);
+        }
+      }
     }
   }
 
@@ -178,12 +185,10 @@ public final class FileDisk implements Disk {
     return folder.toFile().getUsableSpace();
   }
 
-  // Java hides errno, and its text follows the locale, so ask the file system as well.
+  // A file system that is all but full may give other errors too.
   private RuntimeException fullOrFailed(String action, Path path, IOException cause) {
-    String reason = String.valueOf(cause.getMessage());
     boolean full =
-        reason.contains("No space left")
-            || reason.contains("quota exceeded")
+        DiskError.NO_SPACE.isCauseOf(cause)
             || (Files.isDirectory(folder) && freeBytes() < NEARLY_FULL_BYTES);
     return full && !(cause instanceof NoSuchFileException)
         ? new DiskFullException(path.toString())

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.log.disk.UnreadableException;
 import java.nio.ByteBuffer;
 import java.util.Set;
 import java.util.function.Function;
@@ -83,6 +84,8 @@ public final class MetaFile<T> {
     }
     try (Disk.File file = disk.openToRead(name)) {
       known = framing.read(file, 0).map(decoder).orElse(null);
+    } catch (UnreadableException _) {
+      return new Stored.Damaged<>();
     }
     return known == null ? new Stored.Damaged<>() : new Stored.Present<>(known);
   }

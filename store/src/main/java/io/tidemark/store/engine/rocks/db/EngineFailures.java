@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -18,12 +19,17 @@ public final class EngineFailures {
   private static final String ENOSPC = Libc.describe(28);
   private static final String EDQUOT = Libc.describe(122);
 
-  /** EIO, and the ENODATA and EILSEQ by which direct I/O reports a medium or integrity error. */
+  /**
+   * EIO, the ENODATA and EILSEQ by which direct I/O reports a medium or integrity error, and the
+   * EBADMSG and EUCLEAN by which a file system reports damage to its own data.
+   */
   private static final List<String> BAD_SECTOR =
-      List.of(Libc.describe(5), Libc.describe(61), Libc.describe(84));
+      IntStream.of(5, 61, 84, 74, 117).mapToObj(Libc::describe).toList();
 
   /** How RocksDB names a read that failed, as against a write or a sync. */
-  private static final Pattern READING = Pattern.compile("While (pread|reading) ");
+  private static final Pattern READING =
+      Pattern.compile(
+          "(?i)While (pread|reading|stat a file|open(ing)? a file for (random|sequential))");
 
   private EngineFailures() {}
 
