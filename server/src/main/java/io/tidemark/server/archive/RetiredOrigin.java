@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
@@ -10,6 +11,7 @@ import io.tidemark.server.app.MemoryAllowance;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.posting.RetiredReader;
 import io.tidemark.store.posting.RunSource;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +51,9 @@ record RetiredOrigin(
     } catch (TrimmedException _) {
       throw new TidemarkException(
           ErrorCode.TOO_OLD, "these rows are retired, and the archive's log starts later");
+    } catch (DamagedLogException | UncheckedIOException e) {
+      // Any other exception would count as the query's own, which no client tries again.
+      throw TidemarkException.unavailable("this node could not read its log").withCause(e);
     }
     // The disk may still hold a deposed leader's entry where a committed one now belongs.
     List<TxBatch> batches =

@@ -6,6 +6,7 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.util.EventLoopGroups;
 import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
+import com.linecorp.armeria.server.ServerListener;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -40,6 +41,9 @@ public final class Probes {
     }
   }
 
+  /** The JVM holds its listener, and through that all of the node's parts, until it is closed. */
+  private final JvmGcMetrics collections = new JvmGcMetrics();
+
   private final Supplier<CompletableFuture<NodeStatus>> status;
   private final Supplier<Instant> certificateExpiry;
   private final PrometheusMeterRegistry registry;
@@ -69,13 +73,14 @@ public final class Probes {
             new UptimeMetrics(),
             new FileDescriptorMetrics(),
             new JvmMemoryMetrics(),
-            new JvmGcMetrics())
+            collections)
         .forEach(binder -> binder.bindTo(registry));
   }
 
   /** A server for these probes, not yet started. */
   public Server server(Address address) {
     return Server.builder()
+        .serverListener(ServerListener.builder().whenStopped(_ -> collections.close()).build())
         .http(address.resolve())
         .workerGroup(EventLoopGroups.newEventLoopGroup(1, "probes", true), true)
         .maxNumConnections(256)

@@ -52,6 +52,11 @@ class DamagedReplicaIT {
       assertThat(cluster.nodes().awaitStatus(NODE).getCounters().getUptimeMs())
           .as("its positions began again, so its status must show a restart")
           .isLessThan(Duration.between(damageMet(cluster), Instant.now()).toMillis());
+      shell.eventually(
+          "sh -c '%s/bin/jcmd %s GC.class_histogram | grep -E \" 1 +[0-9]+ +io.tidemark.log.LogTail$\"'"
+              .formatted(
+                  System.getProperty("java.home"), cluster.process(NODE).pid().orElseThrow()),
+          "LogTail");
     }
   }
 
@@ -70,7 +75,9 @@ class DamagedReplicaIT {
         LocalCluster.options().voters(3).small().folder(folder.resolve("c")).start()) {
       shell.ok("tidemark put --dir c notes k kept");
       cluster.process(NODE).kill();
-      Files.writeString(Path.of(cluster.file().node(NODE).data(), "identity"), "garbage");
+      for (String file : List.of("identity", "identity-copy")) {
+        Files.writeString(Path.of(cluster.file().node(NODE).data(), file), "garbage");
+      }
 
       cluster.start(List.of(NODE));
 
