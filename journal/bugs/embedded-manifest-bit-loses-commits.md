@@ -15,7 +15,10 @@ longer knows, and refuses a state that ends earlier.
 **Test.** `StoreFolderTest.aFlippedBitInTheListOfFilesLosesNoCommitInSilence` and `aStoreWhoseDatabaseIsGoneDoesNotOpenEmpty` fail at
 9bd4e92.
 
-**Cost.** One more sync and a rename for each commit, not timed, and a new file.
+**Cost.** One more sync for each commit, not timed, and a new file.
 
-**What is left.** The rename is not synced, so after a power cut the file may name an earlier commit, and guards only that far. A store of
+**A second fix.** The file was at first replaced by a rename that was not synced, so after a power cut it could name an earlier commit. It is now written in place, within one
+sector (`StoreFolderTest.theLastCommitIsGuardedAfterAPowerCut`). A node had [the same bug](short-list-deletes-sound-files.md) after all.
+
+**What is left.** A store of
 0.1.0 is unguarded until it has been opened once.

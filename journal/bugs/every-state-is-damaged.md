@@ -42,10 +42,13 @@ The rest is only reasoned, and no proof that a fix is impossible. Nothing stored
 would help only for tables of about the last 15 minutes. A fix needs each table's span of versions recorded outside it, through every compaction, which is a new stored format. Columns with deletes need more: the Java binding's
 reader of single tables hides deletes, so a row from one state's older tables would come back although the other's newer ones deleted it.
 
+**Another way, not built.** For a column without deletes, the union of all readable rows is right exactly if it is complete. A count and an order-free hash of the column, stored with each flush, would
+prove that without knowing what a lost table held. It needs one scan of the column in each existing state, must follow the forgetting of IDs, and does nothing for balances. No fix can be whole: rows that lay in the lost table of every node are gone.
+
 **Test.** `DamagedStateIT.statesThatAreAllDamagedInDifferentFilesArePutTogether`, which failed before. `MosaicTest` compares the result with a model for each column,
 and under random damage to any files, or to one column of both states. 300 seeds of each were run with `SoundTables`: 202 and 135 gave the true state, and the rest were refused.
 Of the latter's first 40, 20 were put together, and 2 without it. Made to pass over bad tables, it failed 10 of 12.
-`aTableOfLevelZeroHidesOnlyItsOwnKeys` fails without it. That case was run only in process, not on real nodes. `twoStatesThatLackDifferentTablesOfOneColumnAreRefused` shows the limit.
+`aTableOfLevelZeroHidesOnlyItsOwnKeys` fails without it. That case was run only in process, not on real nodes. `twoStatesThatLackDifferentTablesOfOneColumnAreRefused` shows the limit, and `twoStatesThatLackDifferentTablesOfOneColumnArePutTogether` is expected to fail.
 
 **Cost.** Two small synced writes for each flush, which for the embedded store is each commit. Two more transfer requests, and a round trip before each repair.
 The new state has no history. It was run only on states of tens of megabytes.

@@ -24,6 +24,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,10 @@ public final class Node implements AutoCloseable {
   private static final long RELOAD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int FAILURE_EXIT_CODE = 70;
 
+  private static final int MOST_BAD_WRITES = 3;
+  private static final long BAD_WRITES_COUNT_NANOS = Duration.ofMinutes(10).toNanos();
+
+  private final Queue<Long> badWritesNanos = new ConcurrentLinkedQueue<>();
   private final Path configFile;
   private final NodeTls tls;
   private final JarLibrary applications;
@@ -184,10 +190,21 @@ public final class Node implements AutoCloseable {
     if (kind == FailureKind.BROKEN && (due.get() == null || failure instanceof Error)) {
       halt(failure);
     }
+    if (kind == FailureKind.BADLY_STORED && due.get() == null && isDiskSpoilingFiles()) {
+      halt(failure);
+    }
     LOG.error("The node opens its storage again: {}", failure.toString());
     due.compareAndSet(
         null, kind == FailureKind.STATE_DAMAGED ? Opening.WITHOUT_STATE : Opening.AS_IT_IS);
     supervisor.wake();
+  }
+
+  /** Counts a badly stored file, and says whether they come so often that going on is futile. */
+  private boolean isDiskSpoilingFiles() {
+    long nowNanos = System.nanoTime();
+    badWritesNanos.removeIf(then -> nowNanos - then > BAD_WRITES_COUNT_NANOS);
+    badWritesNanos.add(nowNanos);
+    return badWritesNanos.size() >= MOST_BAD_WRITES;
   }
 
   /** Any thread may ask. */

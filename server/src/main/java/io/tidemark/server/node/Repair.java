@@ -131,7 +131,7 @@ final class Repair implements Transfers.Installer {
     // Nobody has supplied a copy, and an error of the disk may have passed.
     if (!storage.hasState()
         && now - openedNanos > LONGEST_PAUSE_NANOS
-        && Files.exists(storage.folder().enginePath())) {
+        && !Files.notExists(storage.folder().enginePath())) {
       return Optional.of(Opening.AS_IT_IS);
     }
     long flushed = Math.max(1, storage.engine().flushed().seqno());
@@ -245,7 +245,11 @@ final class Repair implements Transfers.Installer {
       throw new IOException("this node's log no longer reaches back to " + position.id());
     } else {
       // It may be older than what the node has applied, so the log is replayed on it as at a start.
-      new StateFolder(Files.createDirectories(storage.folder().enginePath())).stage(folder);
+      var state = new StateFolder(Files.createDirectories(storage.folder().enginePath()));
+      if (storage.engine().hasPins()) {
+        state.keepWhenReplacedBy(folder, id -> position.terms().termAt(id.seqno()) == id.term());
+      }
+      state.stage(folder);
       staged = true;
       LOG.info("The checkpoint at {} is sound, and takes the place of the state", position.id());
       storage.dropSetAside();

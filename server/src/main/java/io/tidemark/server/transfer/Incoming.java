@@ -6,6 +6,7 @@ import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.engine.RecordFileId;
 import io.tidemark.store.engine.StateFile;
+import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.recordfile.RecordRebuild;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,6 +34,7 @@ final class Incoming {
   private final Path folder;
   private final Disk disk;
   private final Set<String> whole;
+  private final List<StateFile> keptFromEarlier;
   private final CRC32C checksum = new CRC32C();
 
   /**
@@ -57,6 +59,8 @@ final class Incoming {
     this.whole = new HashSet<>();
     manifest.files().stream().filter(earlier::contains).map(StateFile::name).forEach(whole::add);
     whole.retainAll(Set.copyOf(disk.list()));
+    keptFromEarlier =
+        manifest.files().stream().filter(file -> whole.contains(file.name())).toList();
     disk.list().stream().filter(name -> !whole.contains(name)).forEach(disk::delete);
     disk.syncFolder();
     new FileDisk(folders.root()).replace(MANIFEST, ByteBuffer.wrap(manifest.encode()));
@@ -154,13 +158,23 @@ final class Incoming {
       }
     }
     if (end == target.bytes()) {
+      readBack(PARTIAL, target);
       disk.rename(PARTIAL, target.name());
       whole.add(target.name());
     }
   }
 
+  private void readBack(String name, StateFile expected) throws IOException {
+    if (DataFiles.checksum(folder.resolve(name), _ -> {}) != expected.crc32c()) {
+      throw new IOException("this node's disk did not store " + expected.name() + " as it came");
+    }
+  }
+
   /** The folder of the finished checkpoint, which is now durable. */
-  Path finish() {
+  Path finish() throws IOException {
+    for (StateFile file : keptFromEarlier) {
+      readBack(file.name(), file);
+    }
     disk.delete(PARTIAL);
     disk.syncFolder();
     return folder;

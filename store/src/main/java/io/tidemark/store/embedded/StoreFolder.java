@@ -10,8 +10,8 @@ import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.os.Trees;
-import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -88,21 +88,27 @@ final class StoreFolder implements AutoCloseable {
     return state;
   }
 
-  /** Takes a position that the engine has made durable. A crash may leave the one before. */
+  /**
+   * Takes a position that the engine has made durable. It returns once the record is durable too.
+   */
   void recordCommit(TxId position) {
     if (position.equals(recorded)) {
       return;
     }
     var record = ByteBuffer.allocate(ID_BYTES + Integer.BYTES);
     record.putLong(position.term()).putLong(position.seqno()).putInt(checksum(record.array()));
-    Path draft = root.resolve(COMMITTED + ".new");
+    boolean isFirst = recorded.equals(TxId.ZERO);
+    Path file = root.resolve(isFirst ? COMMITTED + ".new" : COMMITTED);
     try {
-      // Not through a channel, which would fail on a thread that has been interrupted.
-      try (var out = new FileOutputStream(draft.toFile())) {
+      // Not through a channel, which would fail on a thread that has been interrupted. So later
+      // records are written in place, within one sector, and need no sync of the folder.
+      try (var out = new RandomAccessFile(file.toFile(), "rwd")) {
         out.write(record.array());
-        out.getFD().sync();
       }
-      Files.move(draft, root.resolve(COMMITTED), StandardCopyOption.ATOMIC_MOVE);
+      if (isFirst) {
+        Files.move(file, root.resolve(COMMITTED), StandardCopyOption.ATOMIC_MOVE);
+        StateFolder.sync(root);
+      }
       recorded = position;
     } catch (IOException e) {
       throw EngineFailures.of(e, root);

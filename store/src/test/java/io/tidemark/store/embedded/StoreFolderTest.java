@@ -55,6 +55,26 @@ class StoreFolderTest {
         .isInstanceOf(EngineException.class);
   }
 
+  /** A commit does not sync the folder, so a power cut may give a name back to its former file. */
+  @Test
+  void theLastCommitIsGuardedAfterAPowerCut() throws IOException {
+    Path record = folder.resolve("tidemark.committed");
+    Path older = temp.resolve("older");
+    try (var twin = EmbeddedStore.open(older, NOTES)) {
+      twin.put(NOTES, KEY, KEY);
+    }
+    EmbeddedStore.open(older, NOTES).close();
+    Path synced;
+    try (var store = EmbeddedStore.open(folder, NOTES)) {
+      synced = Files.createLink(temp.resolve("synced"), record);
+      store.delete(NOTES, KEY);
+    }
+    Files.write(older.resolve("tidemark.committed"), Files.readAllBytes(synced));
+
+    assertThatThrownBy(() -> EmbeddedStore.open(older, NOTES).close())
+        .hasMessageContaining("was committed");
+  }
+
   @Test
   void aFolderThatIsOpenIsRefusedUnderAnyName() throws IOException {
     Path link = Files.createSymbolicLink(temp.resolve("link"), folder);
@@ -152,7 +172,8 @@ class StoreFolderTest {
   @Test
   void aRollbackThatCouldNotWriteKeepsNoLaterOneFromUndoing() throws IOException {
     try (EmbeddedStore store = EmbeddedStore.open(folder, NOTES)) {
-      Path obstacle = Files.createDirectory(folder.resolve("tidemark.committed.new"));
+      Files.delete(folder.resolve("tidemark.committed"));
+      Path obstacle = Files.createDirectory(folder.resolve("tidemark.committed"));
       assertThatThrownBy(store::rollback).isInstanceOf(EngineException.class);
       Files.delete(obstacle);
       store.delete(NOTES, KEY);

@@ -18,6 +18,7 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.Platform;
 import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
+import io.tidemark.store.engine.rocks.files.GuardedOpening;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.recordformat.FileBytes;
@@ -146,6 +147,11 @@ public final class RocksEngine implements Engine {
   /** Takes note of damage that was found in a checkpoint, whose files are the state's own. */
   public void noteDamage(EngineException found) {
     state.noteDamage(found);
+  }
+
+  /** Whether any version is pinned. */
+  public boolean hasPins() {
+    return oldestPinned.getAsLong() < Long.MAX_VALUE;
   }
 
   /** The state's files, for others to read around their damage. */
@@ -380,7 +386,7 @@ public final class RocksEngine implements Engine {
   }
 
   private OpenState openState(Path path, long memoryBytes) {
-    Database database = new Database(path, memoryBytes);
+    Database database = GuardedOpening.open(path, () -> new Database(path, memoryBytes));
     try {
       return new OpenState(
           database,

@@ -10,6 +10,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
@@ -92,12 +93,28 @@ class MosaicTest {
   /** A missing table hides all keys between its ends. The nodes then turn to the archive. */
   @Test
   void twoStatesThatLackDifferentTablesOfOneColumnAreRefused() throws Exception {
-    Rig rig = run();
-    Files.delete(byAge(tables("ahead", Column.UNDATED)).getFirst());
-    Files.delete(byAge(tables("behind", Column.UNDATED)).getLast());
+    Rig rig = runAndDeleteDifferentTables();
 
     assertThatThrownBy(() -> assertWhole(rig, unusable("behind"), unusable("ahead")))
         .hasMessageContaining("can be read nowhere");
+  }
+
+  @Test
+  @KnownIssue(
+      value =
+          "Rows that are sound somewhere are not put together if every state lacks a table of their column",
+      failsWith = "can be read nowhere")
+  void twoStatesThatLackDifferentTablesOfOneColumnArePutTogether() throws Exception {
+    Rig rig = runAndDeleteDifferentTables();
+
+    assertWhole(rig, unusable("behind"), unusable("ahead"));
+  }
+
+  private Rig runAndDeleteDifferentTables() throws IOException {
+    Rig rig = run();
+    Files.delete(byAge(tables("ahead", Column.UNDATED)).getFirst());
+    Files.delete(byAge(tables("behind", Column.UNDATED)).getLast());
+    return rig;
   }
 
   /** So the tables that are left do not show which versions a missing one held. */

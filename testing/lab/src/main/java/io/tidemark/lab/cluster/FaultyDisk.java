@@ -24,6 +24,9 @@ public final class FaultyDisk {
   private static final int ENOSPC = 28;
   private static final int EDQUOT = 122;
   private static final int PATH_PART_BYTES = 64;
+  private static final int OPEN_ERROR_OFFSET = 4 * Integer.BYTES;
+  private static final int BAD_WRITE_OFFSET = 5 * Integer.BYTES;
+  private static final int CLOCK_STEP_OFFSET = 6 * Integer.BYTES + PATH_PART_BYTES;
 
   private final Path library;
   private final Path data;
@@ -90,6 +93,18 @@ public final class FaultyDisk {
     set(0, 0, EIO, 0, pathPart);
   }
 
+  /** Fails every opening of such files, as a bad sector that holds their inodes does. */
+  public void makeUnopenable(String pathPart) throws IOException {
+    set(0, 0, 0, 0, pathPart);
+    setField(OPEN_ERROR_OFFSET, EIO);
+  }
+
+  /** Stores one bit of the next such file wrongly. It does so once in the life of a process. */
+  public void spoilNext(String pathPart, boolean onlyOfACompaction) throws IOException {
+    set(0, 0, 0, 0, pathPart);
+    setField(BAD_WRITE_OFFSET, onlyOfACompaction ? 2 : 1);
+  }
+
   /** Lets the data folder's files take this much in all. */
   public void shrinkTo(int mebibytes) throws IOException {
     set(0, 0, 0, mebibytes, "");
@@ -97,8 +112,12 @@ public final class FaultyDisk {
 
   /** Sets the node's wall clock forward, until the next change of the disk or {@link #mend}. */
   public void stepClock(Duration step) throws IOException {
+    setField(CLOCK_STEP_OFFSET, Math.toIntExact(step.toSeconds()));
+  }
+
+  private void setField(int offset, int value) throws IOException {
     var state = ByteBuffer.wrap(Files.readAllBytes(switchFile)).order(ByteOrder.nativeOrder());
-    state.putInt(state.limit() - Integer.BYTES, Math.toIntExact(step.toSeconds()));
+    state.putInt(offset, value);
     Files.write(switchFile, state.array(), StandardOpenOption.WRITE);
   }
 
@@ -117,9 +136,9 @@ public final class FaultyDisk {
   private void set(int syncDelayMillis, int writeError, int readError, int capacityMib, String only)
       throws IOException {
     var state =
-        ByteBuffer.allocate(5 * Integer.BYTES + PATH_PART_BYTES).order(ByteOrder.nativeOrder());
+        ByteBuffer.allocate(7 * Integer.BYTES + PATH_PART_BYTES).order(ByteOrder.nativeOrder());
     state.putInt(syncDelayMillis).putInt(writeError).putInt(readError).putInt(capacityMib);
-    state.put(only.getBytes(UTF_8)).put((byte) 0);
+    state.putInt(0).putInt(0).put(only.getBytes(UTF_8)).put((byte) 0);
     // Never truncated, because the node has it mapped.
     Files.write(switchFile, state.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
   }

@@ -8,11 +8,13 @@
 #include <fcntl.h>
 #include <ftw.h>
 #include <limits.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
@@ -24,6 +26,8 @@ struct state {
   int32_t write_error;  /* As errno, or 0. */
   int32_t read_error;   /* Likewise. */
   int32_t capacity_mib; /* Or 0 for the real disk's. */
+  int32_t open_error;   /* As errno, or 0. */
+  int32_t bad_write;    /* 1 to store one file wrongly, or 2 for one that a compaction writes. */
   char only[64];        /* A part of the path of every file that is affected. */
   int32_t clock_step_s; /* Added to the wall clock. */
 };
@@ -92,7 +96,46 @@ static size_t total(const struct iovec *parts, int count) {
 #define REAL(name) \
   ({ static __typeof__(name) *real; real ? real : (real = dlsym(RTLD_NEXT, #name)); })
 
+static int victim = -1, has_spoilt;
+
+/* The data, or a copy with a wrong bit. That hits one byte of one file in the life of a process. */
+static const void *as_stored(int fd, off_t offset, const void *data, size_t bytes) {
+  enum { BAD_BYTE = 40, PAGE = 4096 };
+  char thread[16] = {0};
+  if (!disk->bad_write || has_spoilt || !is_on_disk(fd)) return data;
+  prctl(PR_GET_NAME, thread);
+  off_t at = BAD_BYTE - (offset < 0 ? lseek(fd, 0, SEEK_CUR) : offset);
+  if (at < 0 || at >= (off_t)bytes || (disk->bad_write == 2 && !strstr(thread, "rocksdb:low")))
+    return data;
+  if (victim >= 0 && victim != fd) return data;
+  victim = fd;
+  char *copy = memcpy(aligned_alloc(PAGE, (bytes / PAGE + 1) * PAGE), data, bytes);
+  copy[at] ^= 1;
+  fputs("The faulty disk stores a wrong bit\n", stderr);
+  return copy;
+}
+
+int close(int fd) {
+  if (fd == victim) has_spoilt = 1;
+  return REAL(close)(fd);
+}
+
+int open64(const char *path, int flags, ...) {
+  va_list rest;
+  va_start(rest, flags);
+  mode_t mode = va_arg(rest, mode_t);
+  va_end(rest);
+  int error = disk->open_error;
+  if (!error || strncmp(path, folder, strlen(folder)) || !strstr(path, (const char *)disk->only))
+    return REAL(open64)(path, flags, mode);
+  errno = error;
+  return -1;
+}
+
+int open(const char *path, int flags, ...) __attribute__((alias("open64")));
+
 ssize_t write(int fd, const void *data, size_t bytes) {
+  data = as_stored(fd, -1, data, bytes);
   return lacks_space(fd, -1, bytes) ? -1 : REAL(write)(fd, data, bytes);
 }
 
@@ -101,6 +144,7 @@ ssize_t writev(int fd, const struct iovec *parts, int count) {
 }
 
 ssize_t pwrite64(int fd, const void *data, size_t bytes, off64_t offset) {
+  data = as_stored(fd, offset, data, bytes);
   return lacks_space(fd, offset, bytes) ? -1 : REAL(pwrite64)(fd, data, bytes, offset);
 }
 

@@ -42,6 +42,8 @@ public final class DataFiles {
   private static final Pattern BLOB_FILE =
       Pattern.compile("blob_file_number: (\\d+) .*?checksum_value: (\\p{XDigit}*)");
 
+  private static final Pattern TABLE_FILE = Pattern.compile("/(\\d+\\.sst)");
+
   private static final int READ_BYTES = 1 << 20;
 
   private static final int WRITE_TRIES = 3;
@@ -101,7 +103,7 @@ public final class DataFiles {
         write.run();
         return;
       } catch (EngineException e) {
-        if (tries == WRITE_TRIES || !String.valueOf(e.getMessage()).startsWith(BADLY_STORED)) {
+        if (tries == WRITE_TRIES || !isBadlyStored(e)) {
           throw e;
         }
         LOG.error("A table is written again, as {}", e.getMessage());
@@ -117,8 +119,26 @@ public final class DataFiles {
     try {
       checkBlocks(table);
     } catch (EngineException e) {
-      throw new EngineException(EngineException.Kind.FAILED, BADLY_STORED + e.getMessage(), null);
+      throw badlyStored(e);
     }
+  }
+
+  /** Whether a new file was stored wrongly, and was refused before the state came to need it. */
+  public static boolean isBadlyStored(EngineException failure) {
+    return String.valueOf(failure.getMessage()).startsWith(BADLY_STORED);
+  }
+
+  static EngineException badlyStored(EngineException found) {
+    return new EngineException(
+        EngineException.Kind.FAILED, BADLY_STORED + found.getMessage(), null);
+  }
+
+  /** Whether the damage is in a table that RocksDB does not use, as it failed its first reading. */
+  static boolean isInUnusedTable(EngineException damage, RocksDB rocks) {
+    var table = TABLE_FILE.matcher(String.valueOf(damage.getMessage()));
+    return table.find()
+        && rocks.getLiveFilesMetaData().stream()
+            .noneMatch(file -> nameOf(file).equals(table.group(1)));
   }
 
   public static int checksum(Path file, LongConsumer progress) throws IOException {

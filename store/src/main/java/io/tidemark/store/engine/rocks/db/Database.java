@@ -123,6 +123,9 @@ public final class Database implements AutoCloseable {
     } catch (RocksDBException e) {
       EngineException failure = EngineFailures.of(e, folder);
       if (failure.kind() == EngineException.Kind.DAMAGED) {
+        if (DataFiles.isInUnusedTable(failure, rocks)) {
+          throw DataFiles.badlyStored(failure);
+        }
         noteDamage(failure);
       }
       throw failure;

@@ -29,6 +29,9 @@ public final class Tuning implements AutoCloseable {
 
   private static final long MIB = 1 << 20;
 
+  /** RocksDB's {@code kVerifyFileChecksum} and {@code kEnableForLocalCompaction}. */
+  private static final int READS_COMPACTED_TABLES_BACK = 1 << 2 | 1 << 10;
+
   /**
    * How many times a level is as large as the one above, for short rows whose keys are scattered.
    * RocksDB's ten would save a little disk, and compact a third more rows.
@@ -234,6 +237,10 @@ public final class Tuning implements AutoCloseable {
     settings.put("bottommost_file_compaction_delay", Integer.toString(Integer.MAX_VALUE));
     // Or the cache would fill up with blocks of files that compaction has removed.
     settings.put("uncache_aggressiveness", "300");
+    settings.put("verify_output_flags", Integer.toString(READS_COMPACTED_TABLES_BACK));
+    // Only this reads back the tables of RocksDB's own flushes, which these columns never have.
+    boolean isOnlyIngested = column == Column.SMALL || column == Column.APPEND;
+    settings.put("paranoid_file_checks", Boolean.toString(!isOnlyIngested));
     if (column == Column.LARGE) {
       settings.put("blob_cache", Long.toString(blobCacheBytes));
     }

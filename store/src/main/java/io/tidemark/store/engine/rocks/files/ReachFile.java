@@ -12,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.rocksdb.LiveFileMetaData;
 
 /**
@@ -66,6 +67,18 @@ public record ReachFile(Reach reach, long sequence) {
     if (database.call(db -> db.getLatestSequenceNumber()) < sequence || isBeliedBy(database)) {
       throw new EngineException(
           EngineException.Kind.DAMAGED, database.folder() + " holds files of different ages", null);
+    }
+  }
+
+  /** Empty if there is none, as in a new state or a checkpoint, or if it is damaged. */
+  static Optional<ReachFile> ifSound(Path folder) {
+    try {
+      return Optional.of(read(folder));
+    } catch (EngineException e) {
+      if (e.kind() != EngineException.Kind.DAMAGED) {
+        throw e;
+      }
+      return Optional.empty();
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.files;
 
 import io.tidemark.api.Check;
+import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.os.Trees;
@@ -13,6 +14,8 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +25,8 @@ import java.util.stream.Stream;
 public final class StateFolder {
   private static final FileAttribute<?> OWNER_ONLY =
       PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+  private static final String KEEP_REPLACED = "keep-replaced";
 
   private final Path root;
   private final Path database;
@@ -54,6 +59,10 @@ public final class StateFolder {
   public Path prepare() {
     try {
       if (replaceable && Trees.exists(incoming)) {
+        if (Files.deleteIfExists(incoming.resolve(KEEP_REPLACED))) {
+          Path kept = Files.createDirectories(pinned()).resolve(UUID.randomUUID().toString());
+          Files.move(database, kept, StandardCopyOption.ATOMIC_MOVE);
+        }
         Trees.delete(database);
         Files.move(incoming, database, StandardCopyOption.ATOMIC_MOVE);
       }
@@ -79,6 +88,21 @@ public final class StateFolder {
       sync(root);
     } catch (IOException e) {
       throw EngineFailures.of(e, root);
+    }
+  }
+
+  /**
+   * Marks a checkpoint, so that the database that it replaces joins the {@link #pinned} ones. There
+   * it answers as far as its damage lets it.
+   *
+   * @param isInHistory whether the checkpoint's history has the transaction of the last flush
+   */
+  public void keepWhenReplacedBy(Path checkpoint, Predicate<TxId> isInHistory) throws IOException {
+    if (ReachFile.ifSound(database)
+        .map(file -> file.reach().most())
+        .filter(isInHistory)
+        .isPresent()) {
+      Files.write(checkpoint.resolve(KEEP_REPLACED), new byte[0]);
     }
   }
 

@@ -91,7 +91,7 @@ final class Flush {
     pace.hurry();
   }
 
-  void run(ExecutorService helper) {
+  void run(ExecutorService helper, NewValueFiles values) {
     if (files == null) {
       DataFiles.writeUntilSound(() -> stage(helper));
     }
@@ -101,6 +101,7 @@ final class Flush {
       written = true;
     }
     database.flush();
+    values.mend();
     staged.deleteOthers(database.folder());
     staged.ingest(database);
     record.flushed();

@@ -40,6 +40,7 @@ public final class Flusher implements AutoCloseable {
   private final Supplier<StateHeader> written;
   private final InstantSource clock;
   private final BufferPool buffers;
+  private final NewValueFiles values;
 
   private WriteBuffer open;
   private @Nullable Running running;
@@ -77,6 +78,7 @@ public final class Flusher implements AutoCloseable {
     this.written = written;
     this.clock = clock;
     this.buffers = new BufferPool(bufferBytes);
+    this.values = new NewValueFiles(database);
     this.durable = written.get();
     this.reached = ReachFile.settle(database, durable.position());
     this.open = buffers.take(0, this::freeLater);
@@ -192,7 +194,7 @@ public final class Flusher implements AutoCloseable {
     if (!flush.isDone()) {
       unfinished = flush;
       reached.extend(database.folder(), flush.head().position());
-      flush.run(helper);
+      flush.run(helper, values);
       reached = ReachFile.settle(database, flush.head().position());
       unfinished = null;
       states.flushed(flush.buffer(), flush.head().position(), flush.mergedRun());
