@@ -1,17 +1,15 @@
-# A segment that had lost its end passed for a torn write
+# A segment that has lost its end passes for a torn write
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: open.
 
 **Found by** a model testing release 0.2.0.
 
 **How it showed.** A lone node's newest segment was shortened, and its logbook and witness were gone. It started without the last commits, and said nothing.
 
-**Cause.** Only a later record showed that an earlier one had been synced. So the same held for damage to the last write.
+**Cause.** Only a later record shows that an earlier one was synced.
 
-**Fix.** After each sync the writer notes the segment's salt and end in `log/synced`. A segment that ends before its note is damaged: the node catches up from its peers, and a lone one waits for `recover`. The note is not synced, which would double the time of a commit. It is exact after a kill or a clean reboot, and may be half a minute behind after a power cut.
+**A try.** After each sync the writer noted the segment's salt and end in a file that is not synced itself. That showed every cut in the test. It was held back, because the extra write changes the simulator's runs, and disaster seed 366 then met a hang in consensus: a follower kept an entry that a head had proved and a recovery had given up, and never aligned.
 
-**What is left, and why no fix is possible.** If the note is lost or set back together with the log, the logbook and the witness, the machine holds just what it would after an earlier crash. No rule can tell the two apart; only a client's head, a peer or the archive can. And if both links of an unflushed segment are deleted before a crash, the loss shows, but a lone node has no other copy of those bytes.
+**What no fix can reach.** If such a note is lost or set back together with the log, the logbook and the witness, the machine holds just what it would after an earlier crash. Only a client's head, a peer or the archive can tell the two apart. And if both links of an unflushed segment are deleted before a crash, the loss shows, but a lone node has no other copy of those bytes.
 
-**Tests.** `ShortenedSegmentTest`. Its first case failed without the fix, and its second is expected to fail. Two properties of `DamageTest` now delete the note first, so that their damage still falls on the same files.
-
-**Cost.** One write of 32 bytes to the page cache after each sync, on the path of a commit. That was not measured.
+**Test.** `ShortenedSegmentTest.noCutOfSyncedEntriesPassesForATornWrite` is expected to fail.

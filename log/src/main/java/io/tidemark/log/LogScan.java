@@ -288,9 +288,7 @@ final class LogScan {
       }
       FailedRead cause = cursor.failedReadHere();
       boolean intact =
-          newest
-              ? cause == null && !cursor.wasSyncedHere() && !SyncedMark.isBeyond(segment, disk)
-              : position.equals(expected);
+          newest ? cause == null && !cursor.wasSyncedHere() : position.equals(expected);
       if (!intact) {
         noteLoss(cursor.describeDamage(), cause);
       }

@@ -33,7 +33,6 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private final Trimmer trimmer;
   private final SpareFiller filler;
   private final NewestMark mark;
-  private final SyncedMark syncedMark;
   private final ProvisionalCut cut;
   private final ByteBuffer buffer;
 
@@ -59,7 +58,6 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     this.filler = new SpareFiller(disk, options.segmentBytes(), spares);
     this.cut = recovered.cut;
     this.mark = recovered.mark;
-    this.syncedMark = new SyncedMark(disk);
     this.nextNumber = recovered.highestNumber + 1;
     this.synced = new Synced(0, recovered.end(), recovered.vote, 0);
     this.buffer =
@@ -159,7 +157,6 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
       }
     }
     target.append(run);
-    syncedMark.moveToTheEndOf(chain.segments().getLast());
     newest = new SpareFiller.Progress(target.size(), target.syncs());
     chain.requireNewest(disk); // Only now, since a deleted file takes writes and syncs too.
     synced = new Synced(run.getLast().ticket(), run.getLast().end(), before.vote(), appendedBytes);
@@ -214,7 +211,6 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   }
 
   private void closeAppender() {
-    syncedMark.close();
     if (appender != null) {
       appender.close();
       appender = null;
