@@ -73,18 +73,28 @@ public final class ShownHeads {
    * answer that, and in an outage it may be the last one left.
    */
   boolean isAboutACommit(Request request) {
-    Version named =
-        switch (request.getOperationCase()) {
-          case TX -> request.getTx().getTxid();
-          case GET -> request.getGet().getOptions().getAt();
-          case SCAN -> request.getScan().getOptions().getAt();
-          case INDEX -> request.getIndex().getOptions().getAt();
-          case QUERY -> request.getQuery().getOptions().getAt();
-          default -> Version.getDefaultInstance();
-        };
+    if (request.getPin().getPinId() != 0) {
+      return true; // It renews or releases a pin that was.
+    }
+    Version named = versionNamedBy(request);
     return named.getSeqno() > 0
         && named.getTerm() > 0
         && replica.replicaStatus().finalStatus(Wire.txId(named)) == TxStatus.COMMITTED;
+  }
+
+  static Version versionNamedBy(Request request) {
+    return switch (request.getOperationCase()) {
+      case TX -> request.getTx().getTxid();
+      case GET -> request.getGet().getOptions().getAt();
+      case SCAN -> request.getScan().getOptions().getAt();
+      case INDEX -> request.getIndex().getOptions().getAt();
+      case QUERY -> request.getQuery().getOptions().getAt();
+      case HISTORY -> request.getHistory().getAt();
+      case TABLES -> request.getTables().getAt();
+      case PIN -> request.getPin().getAt();
+      case DIGEST -> request.getDigest().getAt();
+      default -> Version.getDefaultInstance();
+    };
   }
 
   /** The error for a client with a head that this node has not reached, or null. */
