@@ -105,7 +105,24 @@ public final class Succession {
     }
     KeyClaim.make(archive);
     byte[] content = Json.write(new Moment(FORMAT, wallMillis)).array();
-    ArchiveIdentity.add(archive, Kind.TAKEOVER, firstTerm + "-" + restored, content);
+    var record =
+        new ArchiveIdentity.Entry(archive.incarnation(), Kind.TAKEOVER, firstTerm + "-" + restored);
+    record.putInto(archive, content);
+    // A move too writes its record and then looks again, so at least one sees the other.
+    try {
+      of(archive).requireNoneLeft();
+    } catch (ConflictException e) {
+      record.deleteFrom(archive);
+      throw e;
+    }
+  }
+
+  private void requireNoneLeft() throws IOException {
+    for (long each : incarnations()) {
+      if (!isSucceeded(each)) {
+        requireNotLeft(each);
+      }
+    }
   }
 
   /**
@@ -117,11 +134,9 @@ public final class Succession {
     if (identity.isArriving()) {
       throw unfinishedMove();
     }
+    requireNoneLeft();
     long own = archive.incarnation();
     for (long other : incarnations()) {
-      if (!isSucceeded(other)) {
-        requireNotLeft(other);
-      }
       long tookOver = takeOverBy(other).map(TakeOver::firstTerm).orElse(0L);
       if (tookOver >= own
           || (other != own

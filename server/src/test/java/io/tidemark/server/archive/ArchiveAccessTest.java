@@ -325,6 +325,7 @@ class ArchiveAccessTest {
   @Test
   void theMoveOfAClusterThatWasTakenOverDoesNotBarItsSuccessorsArchive() throws IOException {
     found();
+    var _ = archived(cluster());
     Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
     assertThat(use(successors, RESTORED)).isEqualTo(Use.WRITES);
     Succession.of(archive).leaveFor(URI.create("s3://stale"));

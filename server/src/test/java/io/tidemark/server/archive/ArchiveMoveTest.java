@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
@@ -257,14 +258,31 @@ class ArchiveMoveTest {
 
   @Test
   void aTakeOverThatRacesWithAMoveKeepsItFromEnding() throws IOException {
-    Succession rival = Succession.of(source.in(cluster.millis));
+    String takeOver = cluster.millis + "-" + cluster.committed.position();
     ArchiveMove.Pause race =
-        () -> rival.takeOver(cluster.millis, cluster.committed.position(), cluster.millis);
+        () ->
+            ArchiveIdentity.add(
+                source.in(cluster.millis), ArchiveIdentity.Kind.TAKEOVER, takeOver, new byte[0]);
 
     assertThatThrownBy(() -> moveTo(target).from(inUse(source), race))
         .hasMessageContaining("taken over");
 
     assertThat(ArchiveIdentity.read(target).historyOf(0)).isEmpty();
+  }
+
+  @Test
+  void aTakeOverThatAWholeMoveOvertakesIsRefused() throws IOException {
+    Succession stalled = Succession.of(source.in(cluster.millis));
+    moveTo(target).from(inUse(source), () -> {});
+
+    Throwable refusal =
+        catchThrowable(
+            () -> stalled.takeOver(cluster.millis, cluster.committed.position(), cluster.millis));
+
+    assertThat(refusal)
+        .as("the take-over of a place that was left")
+        .hasMessageContaining("moved to " + NEW_URL);
+    assertThat(Succession.of(source).successor()).isEmpty();
   }
 
   @Test
