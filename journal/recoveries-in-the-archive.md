@@ -26,6 +26,10 @@ So a node walks back to the last chunk whose hash its own log has, and the recor
 
 Beginning at the start of the nodes' logs would have needed no such record. But new commits would have waited behind gigabytes that the archive already had.
 
+## During an upgrade
+
+While a node of 0.3.0 may run, a recovery begins a part only if the archive holds commits that it gave up. [Beginning one every time lost commits](bugs/recovery-in-an-upgrade-splits-the-archive.md).
+
 ## Cost
 
 Every recovery, even one that loses nothing, is followed by a whole copy of the state, with the record's files. Until that is stored, `archive sync` waits and nothing retires. A restore works from the first chunk on, with the earlier part's copy.

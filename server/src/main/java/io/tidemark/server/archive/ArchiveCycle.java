@@ -9,6 +9,7 @@ import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
+import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.replica.answer.Revocations;
@@ -52,6 +53,9 @@ public final class ArchiveCycle {
   private final Set<String> savedRevocations = new HashSet<>();
   private volatile long revocationsSeqno;
   private volatile Writer writer;
+
+  /** Whether all nodes are known to have left release 0.3.0 for good. */
+  private volatile boolean isUpgraded;
 
   /**
    * Goes on from what an earlier start has left in the notes.
@@ -112,6 +116,9 @@ public final class ArchiveCycle {
       Stop stop = replicaStatus.stop();
       if (stop != null && watch.allows(Use.WRITES)) {
         Succession.of(archive).noteFork(stop.forkedTerm());
+      }
+      if (terms.recoveryTerm() > 0 && !isUpgraded && !learnProtocol(replicaStatus.committed())) {
+        return STARTING_PAUSE;
       }
       if (watch.allows(Use.WRITES) && replicaStatus.serving() && followRecovery(replicaStatus)) {
         return Duration.ZERO;
@@ -185,7 +192,23 @@ public final class ArchiveCycle {
     long recorded = watch.epochs().partBefore(archive.incarnation(), committed, Long.MAX_VALUE);
     // Release 0.3.0 went on in the same part after a recovery that gave up nothing archived.
     boolean hasGoneOn = watch.end().filter(end -> end.id().term() >= term).isPresent();
-    return term <= committed.incarnation().term() || hasGoneOn ? recorded : term;
+    // Its nodes still do, so they must have left, or be stuck at what the recovery gave up.
+    boolean mayLeave = !hasGoneOn && (isUpgraded || aheadBy().isPresent());
+    return term > committed.incarnation().term() && mayLeave ? term : recorded;
+  }
+
+  /** Reads the protocol that is Committed. False if this node's disk has yet to get there. */
+  private boolean learnProtocol(TxId committed) {
+    if (!committed.equals(log.base())
+        && (committed.seqno() <= log.base().seqno()
+            || log.read(committed.seqno() - 1, 0).stream()
+                .noneMatch(entry -> entry.lastId().equals(committed)))) {
+      return false;
+    }
+    isUpgraded =
+        log.positionAt(committed.seqno()).members().latest().stream()
+            .allMatch(members -> members.protocol() >= Membership.NEWEST_PROTOCOL);
+    return true;
   }
 
   private boolean isInItsPart() {
