@@ -103,12 +103,28 @@ public final class PendingWrites {
     return keeper.awaitsAcknowledgement();
   }
 
-  /** The caller has the notice that names this ID. An ID that is not lost is ignored. */
+  /**
+   * The caller has the notice that names this ID. Any other ID is ignored, such as that of a page
+   * which was undone.
+   */
   public void acknowledge(TxId id) {
     keeper.acknowledged(id);
-    ReplicaStatus now = replicaStatus.get();
-    if (now.finalStatus(id) == TxStatus.INVALID || now.unanswerable(id) != null) {
-      told(own -> own.noticeGiven(id));
+    for (OwnWrites scope : scopes.get()) {
+      if (clearsNotice(id, scope)) {
+        keeper.changed();
+      }
+    }
+  }
+
+  private boolean clearsNotice(TxId id, OwnWrites own) {
+    synchronized (own) {
+      settle(own, replicaStatus.get());
+      TidemarkException notice = own.notice();
+      boolean namesIt = notice != null && notice.version().orElseThrow().equals(id);
+      if (namesIt) {
+        own.noticeGiven(id);
+      }
+      return namesIt;
     }
   }
 

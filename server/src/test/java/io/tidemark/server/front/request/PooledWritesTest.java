@@ -234,6 +234,14 @@ class PooledWritesTest {
   }
 
   @Test
+  void acknowledgingAnotherIdOfTheTermLeavesTheNotice() {
+    write(withToken("writer"), "1.12");
+    rollBack();
+
+    assertThat(readHavingNoticed("writer", "1.11")).isEqualTo("ROLLED_BACK 1.12");
+  }
+
+  @Test
   void soDoesTheNoticeOfDamage() {
     write(withToken("writer"), "1.12");
     damage("pending-0");

@@ -2,6 +2,7 @@ package io.tidemark.system.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
 import io.grpc.Metadata;
@@ -15,6 +16,7 @@ import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.system.front.Https.Answer;
 import io.tidemark.system.operate.Shell;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
@@ -115,8 +117,10 @@ class CutOffIT {
     assertTold(writer.get("/v1/kv/cut/k"), pending.text("txid"));
     assertThat(writer.get("/v1/kv/cut/k").ok().value()).isEqualTo("before");
     var stub = unary.stub().withInterceptors(naming);
-    assertThatThrownBy(() -> stub.get(read.getGet())).hasMessageContaining("ABORTED");
-    named.put(Metadata.Key.of(NOTICED, Metadata.ASCII_STRING_MARSHALLER), told.text("txid"));
+    var notice = catchThrowableOfType(StatusRuntimeException.class, () -> stub.get(read.getGet()));
+    assertThat(notice).hasMessageContaining("ABORTED");
+    TxId noticed = Wire.txId(notice.getTrailers().get(Wire.FAILURE_TRAILER).getVersion());
+    named.put(Metadata.Key.of(NOTICED, Metadata.ASCII_STRING_MARSHALLER), noticed.toString());
     assertThat(stub.get(read.getGet()).getValues(0).getValue().toStringUtf8()).isEqualTo("before");
     assertThat(session.ask(read).getFailure().getCode()).isEqualTo("ROLLED_BACK");
     assertThat(session.ask(read).hasGet()).isTrue();
