@@ -9,6 +9,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.os.ContextLoader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

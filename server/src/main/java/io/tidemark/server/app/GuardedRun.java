@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import io.tidemark.api.VersionNotYetKnown;
-import io.tidemark.store.ContextLoader;
+import io.tidemark.store.os.ContextLoader;
 import io.tidemark.store.os.ProcessorWait;
 import java.time.Duration;
 import java.util.Objects;

@@ -26,13 +26,13 @@ import io.tidemark.api.procedure.RetiredRecord;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
-import io.tidemark.store.ContextLoader;
 import io.tidemark.store.Retirement;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredReader;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RememberedKeys;
+import io.tidemark.store.os.ContextLoader;
 import io.tidemark.store.os.ProcessorWait;
 import io.tidemark.store.os.StackRoom;
 import io.tidemark.store.rights.Rights;
@@ -701,12 +701,7 @@ final class TransactionContext implements StoredTransaction {
 
   private LastStep stepHere(Runnable body) {
     return new LastStep(
-        called,
-        callingApplication,
-        onlyReads,
-        callNumber(),
-        Thread.currentThread().getContextClassLoader(),
-        body);
+        called, callingApplication, onlyReads, callNumber(), ContextLoader.current(), body);
   }
 
   private void takeRightsOf(LastStep step) {

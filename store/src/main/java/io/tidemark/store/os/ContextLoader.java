@@ -1,4 +1,4 @@
-package io.tidemark.store;
+package io.tidemark.store.os;
 
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +12,13 @@ public final class ContextLoader implements AutoCloseable {
     ClassLoader loader();
   }
 
-  private final @Nullable ClassLoader before = Thread.currentThread().getContextClassLoader();
+  private final @Nullable ClassLoader before = current();
 
   private ContextLoader() {}
+
+  public static @Nullable ClassLoader current() {
+    return Thread.currentThread().getContextClassLoader();
+  }
 
   /** With null, the thread keeps the loader that it has. */
   public static ContextLoader use(@Nullable ClassLoader loader) {
