@@ -15,6 +15,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaMiscPEMGenerator;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
@@ -56,7 +57,10 @@ public final class Pem {
     }
     try (var parser = new PEMParser(Files.newBufferedReader(file))) {
       if (parser.readObject() instanceof PrivateKeyInfo key) {
-        return new JcaPEMKeyConverter().getPrivateKey(key);
+        // Its default, ECDSA, would take any provider that a library has registered just then.
+        return new JcaPEMKeyConverter()
+            .setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC")
+            .getPrivateKey(key);
       }
       throw new IOException(file + " is not an unencrypted PKCS#8 private key");
     }
