@@ -105,3 +105,9 @@ That was a wrong guess, and the test failed again. [The fault was the product's]
 `HeavyCallsIT` had to stop the leader and be refused while a call of 2 s still ran. The call now takes those 2 s and then waits until the test has seen the refusal. No failure had been seen; a reviewer (a model) found the race by reading.
 
 The first try had the call wait until the test deleted the file that it had made. It failed, since a call may run again and then makes its file again. The first guess, that the test's own write waited behind the calls, did not cure it. The call now waits for a second file.
+
+## A rush on a busy machine
+
+`LargeValueCollectionTest` once collected nothing, in a run of 12 s on an overloaded machine. The first guess was a snapshot that a flush still held, but a flush lets go of its own before it returns.
+By reading, the cause is the engine's rule for a rush. It looks every 5 s, and above 24 MB a second it tolerates more dead values. A quick machine writes the test's 335 MB before the first look,
+and one that needs 5 to 14 s is in a rush. The test now stops the engine's clock.

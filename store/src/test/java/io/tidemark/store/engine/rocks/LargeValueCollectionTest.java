@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -33,7 +35,12 @@ class LargeValueCollectionTest {
     private Child() {}
 
     public static void main(String[] arguments) throws IOException {
-      var options = Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 20);
+      // By a real clock, a machine of middling speed writes these in a rush, which defers
+      // collecting.
+      var options =
+          Rig.SMALLEST
+              .withHistory(Duration.ZERO, 1 << 20)
+              .withClock(InstantSource.fixed(Instant.now()));
       try (RocksEngine engine = RocksEngine.open(Path.of(arguments[0], "state"), options)) {
         var random = new SplittableRandom(1);
         byte[] value = new byte[16 << 10];
