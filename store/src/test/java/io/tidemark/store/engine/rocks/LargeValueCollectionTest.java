@@ -37,11 +37,9 @@ class LargeValueCollectionTest {
     public static void main(String[] arguments) throws IOException {
       // By a real clock, a machine of middling speed writes these in a rush, which defers
       // collecting.
-      var options =
-          Rig.SMALLEST
-              .withHistory(Duration.ZERO, 1 << 20)
-              .withClock(InstantSource.fixed(Instant.now()));
-      try (RocksEngine engine = RocksEngine.open(Path.of(arguments[0], "state"), options)) {
+      var options = Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 20);
+      var clock = InstantSource.fixed(Instant.now());
+      try (RocksEngine engine = RocksEngine.open(Path.of(arguments[0], "state"), options, clock)) {
         var random = new SplittableRandom(1);
         byte[] value = new byte[16 << 10];
         for (int file = 0; file < FILES; file++) {
