@@ -111,3 +111,9 @@ The first try had the call wait until the test deleted the file that it had made
 `LargeValueCollectionTest` once collected nothing, in a run of 12 s on an overloaded machine. The first guess was a snapshot that a flush still held, but a flush lets go of its own before it returns.
 By reading, the cause is the engine's rule for a rush. It looks every 5 s, and above 24 MB a second it tolerates more dead values. A quick machine writes the test's 335 MB before the first look,
 and one that needs 5 to 14 s is in a rush. The test now stops the engine's clock.
+
+## A writer that outran the archive
+
+`LogArchiveIT` twice waited in vain for the logs to be trimmed after the archive's return, both times on an overloaded machine. While it waited, it wrote megabyte values as fast as it could.
+In a third run the archive took about 13 MB a second, and the logs hovered between 40 and 90 MB until all three happened to be under the limit of 50. So the test needed the archive to outrun its writer,
+which has become harder since [each object is stored twice](twins.md). It now stays at most 15 writes ahead of the archive. Its limits are the same, and nothing hurries the archive.

@@ -146,7 +146,11 @@ class LogArchiveIT {
           "the logs to be trimmed",
           Duration.ofMinutes(2),
           () -> {
-            fill(admin, 5);
+            // Only a write trims a log, but writes without a pause may outrun the archive.
+            long archived = admin.admin().status().getArchive().getThrough().getSeqno();
+            if (archived >= admin.version(View.LINEARIZABLE).seqno() - 10) {
+              fill(admin, 5);
+            }
             return nodes.stream().allMatch(node -> logBytes(node) < 50_000_000);
           });
       assertThat(notesThrough(admin, second)).containsExactly("first", "second");
