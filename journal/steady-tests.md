@@ -116,4 +116,5 @@ and one that needs 5 to 14 s is in a rush. The test now stops the engine's clock
 
 `LogArchiveIT` twice waited in vain for the logs to be trimmed after the archive's return, both times on an overloaded machine. While it waited, it wrote megabyte values as fast as it could.
 In a third run the archive took about 13 MB a second, and the logs hovered between 40 and 90 MB until all three happened to be under the limit of 50. So the test needed the archive to outrun its writer,
-which has become harder since [each object is stored twice](twins.md). It now stays at most 15 writes ahead of the archive. Its limits are the same, and nothing hurries the archive.
+which has become harder since [each object is stored twice](twins.md). It now writes a steady 4 MB a second, with the same limits.
+A first try let it wait for the archive. An independent reviewer (a model) rejected that, since it would pass an archive that catches up only when writes pause. What the twins cost in speed has not been measured.

@@ -4,6 +4,7 @@ import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Bytes;
@@ -142,15 +143,14 @@ class LogArchiveIT {
       assertThat(nodes).allMatch(node -> logBytes(node) > 90_000_000);
       Files.move(folder.resolve("away"), archive);
       TxId second = admin.write(note("second")).id();
+      // Megabytes a second. With no pace, a busy machine's writer may outrun its archive.
+      var pace = RateLimiter.create(4);
       Await.until(
           "the logs to be trimmed",
           Duration.ofMinutes(2),
           () -> {
-            // Only a write trims a log, but writes without a pause may outrun the archive.
-            long archived = admin.admin().status().getArchive().getThrough().getSeqno();
-            if (archived >= admin.version(View.LINEARIZABLE).seqno() - 10) {
-              fill(admin, 5);
-            }
+            pace.acquire();
+            fill(admin, 1);
             return nodes.stream().allMatch(node -> logBytes(node) < 50_000_000);
           });
       assertThat(notesThrough(admin, second)).containsExactly("first", "second");

@@ -70,8 +70,9 @@ class LostArchiveIT {
     lacking = fund("first");
     Path firstSegment = Path.of(node.data(), "log", "000000000001.seg");
     writeUntil("the log to be trimmed", noise(), () -> !Files.exists(firstSegment));
-    assertThat(shell.run("tidemark archive sync --dir c").output())
-        .contains("holds everything", "own disk");
+    Shell.Result synced = shell.run("tidemark archive sync --dir c");
+    assertThat(synced.exitCode()).isZero();
+    assertThat(synced.output()).contains("holds everything", "own disk");
 
     Path key = folder.resolve("c/certs/archive.key");
     String rightKey = Files.readString(key);
@@ -155,6 +156,7 @@ class LostArchiveIT {
     Files.move(appends, folder.resolve("away"));
     Shell.Result check = shell.run("tidemark archive check --dir c");
     Files.move(folder.resolve("away"), appends);
+    Files.move(folder.resolve("twins"), twins);
     assertThat(check.output()).contains("is not in the archive");
   }
 
