@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -152,6 +153,30 @@ class ArchiveRetentionTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "Once the archive's retention is raised, retired rows that it gave up seem lost",
+      failsWith = "the read past what was given up")
+  void aReaderStillPassesOverWhatWasGivenUpOnceTheRetentionIsRaised() throws IOException {
+    for (int minute = 0; minute < 3 * RETENTION.toMinutes(); minute++) {
+      commitFor(Duration.ofMinutes(1));
+      cluster.retiredThrough = cluster.committed.position();
+      cluster.sealPeriod();
+    }
+    StateCopy oldest = StateCopy.list(archive).getFirst().readIfWhole(archive).orElseThrow();
+    var raised = new ArchiveRetention(archive, Duration.ofDays(1), cluster::wall, cluster::wall);
+    assertThat(archive.reachAfter(0)).isZero();
+    assertThat(readFromTheStart(cluster.millis)).isNotEmpty();
+
+    assertThat(readFromTheStart(raised, cluster.millis))
+        .as("the read past what was given up")
+        .map(LogEntry::lastId)
+        .containsExactly(oldest.position());
+    assertThatThrownBy(() -> readFromTheStart(raised, 0))
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.version()).contains(oldest.position()));
+  }
+
+  @Test
   void theCopiesOfAnotherHistoryGiveUpNothing() throws IOException {
     commitUntilThereAreCopies(1);
     ArchivedCluster rehearsal = restored(cluster);
@@ -290,8 +315,13 @@ class ArchiveRetentionTest {
   }
 
   private List<LogEntry> readFromTheStart(long sinceMillis) throws IOException {
+    return readFromTheStart(cluster.retention(), sinceMillis);
+  }
+
+  private List<LogEntry> readFromTheStart(ArchiveRetention retention, long sinceMillis)
+      throws IOException {
     var reading = new Reading(false, true, sinceMillis);
-    return new ArchiveReader(new ArchivedLog(archive, _ -> {}), cluster.retention(), reading)
+    return new ArchiveReader(new ArchivedLog(archive, _ -> {}), retention, reading)
         .read(cluster.terms(), 0, 1000);
   }
 

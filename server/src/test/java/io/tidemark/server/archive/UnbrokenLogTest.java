@@ -155,6 +155,24 @@ class UnbrokenLogTest {
   }
 
   @Test
+  void rowsWhoseLogAShorterRetentionDeletedAreStoredBeforeTheyRetire() throws IOException {
+    store.objects.clear();
+    cluster =
+        new ArchivedCluster(
+            archive,
+            new MemoryEngine(),
+            LogPosition.ORIGIN,
+            Duration.ofMinutes(1),
+            random,
+            scratch);
+    addChunks(40);
+    assertThat(archive.reachAfter(0)).isZero();
+
+    assertThat(retirable(unbroken(cluster.committed, Duration.ofDays(1)))).isEqualTo(last());
+    assertArchiveHasEveryRow();
+  }
+
+  @Test
   void aStateThatHasRetiredRowsFillsNoHoleAmongThem() throws IOException {
     emptyTheArchive();
     retireFiveTransactions(cluster.committed);
