@@ -34,6 +34,7 @@ Each has its page under [bugs](bugs/README.md).
 | d93cfc0, aimed at the fixes, briefly | 0 | 1 | 0 |
 | 7e9014ae, on cold disks, proxies and chains of restores | 6 | 7 | 10 |
 | f1f50a51 and 0772dd86, aimed at the fixes | 6 | 1 | 5 |
+| 83dc3941, aimed at the fixes | 2 | 1 | 2 |
 
 ## Heads, founding and the archive's identity
 

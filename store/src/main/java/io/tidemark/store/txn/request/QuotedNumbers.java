@@ -36,7 +36,9 @@ public final class QuotedNumbers {
 
   /** The same arguments, marked as those of a caller whose quotes say nothing about types. */
   public static Bytes mark(Bytes arguments) {
-    return MARK.concat(arguments);
+    // A byte order mark must stay first, and in UTF-16 these bytes are no white space.
+    byte[] text = arguments.array();
+    return text.length > 1 && (text[0] <= 0 || text[1] == 0) ? arguments : MARK.concat(arguments);
   }
 
   /** Whether the request is a marked call that has this fingerprint, but for quotes. */

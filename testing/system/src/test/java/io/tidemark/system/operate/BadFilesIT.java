@@ -39,7 +39,7 @@ class BadFilesIT {
   @Test
   @KnownIssue(
       value = "A compaction deletes the large values that it has moved before they are read back",
-      failsWith = "the state's files")
+      failsWith = "what follows the bad write")
   void largeValuesOutliveABadWriteOfACompaction() throws IOException {
     assertSoundAfterABadWrite(".blob", true);
   }
@@ -61,12 +61,18 @@ class BadFilesIT {
             notes.client().write(Write.put("ticks", Bytes.utf8("tick"), Bytes.EMPTY));
             return hasLogged(cluster, node, SPOILT);
           });
-      Await.until("its notice", Notes.PATIENCE, () -> hasLogged(cluster, node, "did not store"));
-      notes.write(ROWS, ROWS + 1);
+      assertThatCode(
+              () -> {
+                Await.until(
+                    "its notice", Notes.PATIENCE, () -> hasLogged(cluster, node, "did not store"));
+                notes.write(ROWS, ROWS + 1);
 
-      assertHasSoundFiles(notes, node);
-      cluster.start(List.of(node));
-      IntStream.rangeClosed(0, ROWS).forEach(notes::assertHas);
+                assertHasSoundFiles(notes, node);
+                cluster.start(List.of(node));
+                IntStream.rangeClosed(0, ROWS).forEach(notes::assertHas);
+              })
+          .as("what follows the bad write")
+          .doesNotThrowAnyException();
     }
   }
 

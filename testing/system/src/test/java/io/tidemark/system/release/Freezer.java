@@ -27,14 +27,15 @@ import java.util.List;
 
 /**
  * Writes a data folder, a backup and an archive with this version, for {@link FrozenFormatsIT} to
- * open with every later one. {@code bin/freeze} runs it. No certificate is kept, and no key but the
- * archive's and the node's key for heads.
+ * open with every later one. {@code bin/freeze} runs it. Only the authority's certificate is kept,
+ * and no key but the archive's and the node's key for heads.
  */
 final class Freezer {
   static final String NODE = "east-1";
   static final String DATA = "data.tar.gz";
   static final String BACKUP = "ledger.backup";
   static final String ARCHIVE = "archive.tar.gz";
+  static final String AUTHORITY = "authority.pem";
   static final String FACTS = "facts.json";
 
   static final Principal ADMIN = new Principal("admin", Role.ADMIN);
@@ -131,6 +132,7 @@ final class Freezer {
       pack(Path.of(cluster.file().node(NODE).data()), target.resolve(DATA));
       Files.copy(cluster.folder().archiveKey(NODE), archive.resolve(ArchiveKey.FILE_NAME));
       pack(archive, target.resolve(ARCHIVE));
+      Files.copy(Path.of(cluster.file().ca()), target.resolve(AUTHORITY));
       var facts =
           new Facts(
               cluster.file().cluster(),

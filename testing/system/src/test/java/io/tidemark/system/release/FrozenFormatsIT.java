@@ -232,6 +232,11 @@ class FrozenFormatsIT {
     var authority = CertificateAuthority.create(cluster);
     authority.write(certs.resolve("ca.pem"), certs.resolve("ca.key"));
     authority.issue(ADMIN).write(certs.resolve("admin.pem"), certs.resolve("admin.key"));
+    if (Files.exists(frozen.resolve(Freezer.AUTHORITY))) { // The archive is signed under it.
+      for (Path beside : List.of(certs, Files.createDirectories(folder.resolve(NODE)))) {
+        Files.copy(frozen.resolve(Freezer.AUTHORITY), beside.resolve("former-authorities"));
+      }
+    }
   }
 
   private ClusterOptions withAnyFrozenArchive(ClusterOptions options) throws IOException {
