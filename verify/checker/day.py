@@ -160,6 +160,8 @@ def _statement(op: Op, replay: Replay) -> bool:
     if result["more"]:
         return page == due[: len(page)]
     balances = [{CURRENCY: sum(replay.at(txid).of_bank(bank).values())} for txid in (start, end)]
+    if not due and not balances[0][CURRENCY]:
+        balances = [{}, {}]  # A currency with no balance and no entry is left out.
     return page == due and [result["opening"], result["closing"]] == balances
 
 

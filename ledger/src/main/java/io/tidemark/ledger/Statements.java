@@ -224,6 +224,12 @@ public final class Statements {
       return new Page(entries, next, true, null, null, provisional);
     }
     Map<String, Long> closing = less(balances, place.after);
+    if (query.bank() != null && (place.end != null || until != null)) {
+      // The bank may have got such a currency after the span, and a final statement never changes.
+      closing
+          .entrySet()
+          .removeIf(each -> each.getValue() == 0 && !place.within.containsKey(each.getKey()));
+    }
     return new Page(entries, next, false, less(closing, place.within), closing, provisional);
   }
 

@@ -8,7 +8,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -178,9 +177,6 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
-  @KnownIssue(
-      value = "A bank's final statement gains balances of 0 in a currency that it opens later",
-      failsWith = "the final balances")
   void aClosedCyclesStatementLacksACurrencyThatWasOpenedLater() {
     store.call(ADMIN, Ledger.CLOSE, new Close("monday"));
     var query = new Statements.Query(null, "a", "monday", null, null, null, null);
@@ -188,6 +184,18 @@ class StatementsTest extends LedgerFixture {
     store.call(A, Ledger.OPEN, open("a/usd", "USD", 0));
 
     assertThat(whole(A, query).closing()).as("the final balances").isEqualTo(closing);
+  }
+
+  @Test
+  void soDoesThatOfATimeThoughTheCurrencyCameWithMoney() {
+    Instant start = store.now;
+    var query = new Statements.Query(null, "a", null, null, start.plusSeconds(10), null, null);
+    payAt(start, 1, 10);
+    Statements.Page before = whole(A, query);
+    store.call(ADMIN, Ledger.OPEN, open("a/usd", "USD", 7));
+
+    assertThat(whole(A, query).opening()).isEqualTo(before.opening()).containsOnlyKeys("EUR");
+    assertThat(whole(A, query).closing()).isEqualTo(before.closing());
   }
 
   @Test
