@@ -5,9 +5,14 @@
 | Option | Result |
 | --- | --- |
 | A longer list of marks | Tried several times. What the list lacks opens wrong balances, with exit 0 |
-| Require `--ignore` for every unused column, and a control total always | Not built. It is the safest, but every script that imports a sheet with a column of names would stop |
 | Stop only at what looks as if it bore on a balance | Chosen for 0.3.0, and described next. [Its lists still let wrong balances through](bugs/import-trusts-what-it-does-not-know.md) |
-| Stop at everything but a few harmless kinds | Chosen for 0.4.0. What its lists lack costs an `--ignore` |
+| Stop at everything but a few harmless kinds | Built in f6607fc9. [Subtotals and marks in the details passed](bugs/import-opens-subtotals-and-debits.md) |
+| **Require a control total, and guess nothing** | Chosen for 0.4.0 |
+
+**Why no guess can work.** The rows 100, 200 and 300 may be three accounts, or two and their sum. The two sheets are the same bytes, so the answer has to come from outside the sheet.
+A currency whose balances are all 0 needs its total too, since its overdrafts may stand in another column. So does a dry run, which must fail where the import would.
+
+## The guesses of 0.3.0
 
 **Columns go by their shape.** In every language, a column of signs or units has few different values. `UnusedColumn` stops at four or fewer, or at up to twelve if the column has twice as many cells. Empty cells and rows with no money do not count.
 

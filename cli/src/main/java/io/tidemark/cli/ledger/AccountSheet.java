@@ -26,8 +26,8 @@ import org.apache.commons.io.input.BOMInputStream;
 /**
  * A CSV file of accounts. The header row names the columns {@code account}, {@code currency} and
  * {@code balance}, and perhaps {@code bank} and {@code details}, in any order; it also shows the
- * delimiter. Titles above it, empty rows and other columns are passed over, and checked by {@link
- * UnreadParts}.
+ * delimiter. Titles above it, empty rows and other columns are passed over. Only the {@link
+ * ControlTotals} show that none of them bears on a balance.
  */
 final class AccountSheet {
   private static final int TITLE_LINES = 100;
@@ -87,9 +87,9 @@ final class AccountSheet {
     this.ignored = ignored;
   }
 
-  /** Visits every row, and returns what it passed over. */
+  /** Visits every row, and returns the header. */
   @CanIgnoreReturnValue
-  UnreadParts read(Visitor visitor) throws IOException {
+  SheetHeader read(Visitor visitor) throws IOException {
     refuseWorkbook();
     try (BufferedReader text = open()) {
       SheetHeader header = findHeader();
@@ -99,16 +99,15 @@ final class AccountSheet {
           visitor.badRow(line, "an account stands above the header; move the header to the top");
         }
       }
-      var unread = new UnreadParts(header, amounts.minorUnits());
       CSVParser parser = header.format().parse(text);
       long line = header.lastLine() + 1;
       for (CSVRecord row : parser) {
         if (!row.stream().allMatch(cell -> trim(cell).isEmpty())) {
-          visit(header, row, line, visitor, unread);
+          visit(header, row, line, visitor);
         }
         line = header.lastLine() + parser.getCurrentLineNumber() + 1;
       }
-      return unread;
+      return header;
     } catch (UncheckedIOException e) {
       throw explain(requireNonNull(e.getCause()));
     } catch (CharacterCodingException e) {
@@ -151,8 +150,7 @@ final class AccountSheet {
     return header;
   }
 
-  private void visit(
-      SheetHeader header, CSVRecord row, long line, Visitor visitor, UnreadParts unread)
+  private void visit(SheetHeader header, CSVRecord row, long line, Visitor visitor)
       throws IOException {
     Open.NewAccount account;
     try {
@@ -161,7 +159,6 @@ final class AccountSheet {
       visitor.badRow(line, String.valueOf(e.getMessage()));
       return;
     }
-    unread.add(line, account, column -> SheetHeader.cell(row, column));
     visitor.account(line, account);
   }
 

@@ -36,11 +36,7 @@ record ControlTotals(Map<String, BigInteger> expected) {
     return new ControlTotals(expected);
   }
 
-  boolean areGiven() {
-    return !expected.isEmpty();
-  }
-
-  /** A sentence for each currency whose sum is not the expected one. */
+  /** A sentence for each currency that has no total, or another sum. */
   List<String> differences(Map<String, BigInteger> sums) {
     Set<String> currencies = new TreeSet<>(sums.keySet());
     currencies.addAll(expected.keySet());
@@ -48,9 +44,11 @@ record ControlTotals(Map<String, BigInteger> expected) {
     for (String currency : currencies) {
       BigInteger sum = sums.getOrDefault(currency, BigInteger.ZERO);
       BigInteger total = expected.get(currency);
-      if (total == null && sum.signum() != 0) {
-        differences.add("there are balances in %s too; give its --total".formatted(currency));
-      } else if (total != null && !total.equals(sum)) {
+      if (total == null) {
+        differences.add(
+            "give --total %s=AMOUNT, with the sum from your books. Only that can reveal a subtotal, a debit or a scale in the sheet"
+                .formatted(currency));
+      } else if (!total.equals(sum)) {
         differences.add(
             "the balances in %s add up to %s in minor units, but the --total is %s"
                 .formatted(currency, sum, total));

@@ -76,14 +76,13 @@ final class ImportCommand extends ClientCommand {
       names = "--ignore",
       paramLabel = "NAME",
       split = ",",
-      description = "Pass over a column, by its heading or as column:N, or a doubt about line:N.")
+      description = "Pass over a column, by its heading or as column:N, or a title as line:N.")
   List<String> ignored = new ArrayList<>();
 
   @Option(
       names = "--total",
       paramLabel = "CURRENCY=AMOUNT",
-      description =
-          "What the balances must add up to, from your books. Give one for each currency.")
+      description = "What the balances must add up to, from your books. Each currency needs one.")
   List<String> controlTotals = new ArrayList<>();
 
   /** The totals are the file's balances, by currency and in minor units. */
@@ -141,23 +140,19 @@ final class ImportCommand extends ClientCommand {
     return loader.opened() == 0 ? Exit.FAILED : Exit.INCOMPLETE;
   }
 
-  /** Control totals that agree settle every doubt, since a misread balance would change them. */
+  /** No sheet can show that it was read rightly, so none passes without its control totals. */
   private void checkFile(AccountSheet sheet, ControlTotals control) throws IOException {
-    UnreadParts unread = sheet.read(new Checker());
-    if (!control.areGiven()) {
-      for (UnreadParts.Doubt doubt : unread.doubts()) {
-        badRows.add(
-            doubt.line(),
-            "%s. If every balance is a credit and right as written, give --ignore '%s', or each currency's --total from your books"
-                .formatted(doubt.cause(), doubt.name()));
-      }
-    } else if (badRows.count() == 0) {
-      control.differences(totals).forEach(why -> badRows.add(BadRows.WHOLE_FILE, why));
+    List<String> unread = sheet.read(new Checker()).unread();
+    if (badRows.count() > 0) {
+      return;
     }
-    List<String> unnamed = unread.unnamedColumns();
-    if (!unnamed.isEmpty() && badRows.count() == 0) {
-      remark(file + ": these columns are ignored: " + Text.printable(String.join(", ", unnamed)));
+    if (!unread.isEmpty()) {
+      remark(
+          file
+              + ": these titles and columns are ignored: "
+              + Text.printable(String.join(", ", unread)));
     }
+    control.differences(totals).forEach(why -> badRows.add(BadRows.WHOLE_FILE, why));
   }
 
   @CanIgnoreReturnValue

@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -70,7 +71,7 @@ record SheetHeader(
     }
   }
 
-  static String lineName(long line) {
+  private static String lineName(long line) {
     return "line:" + line;
   }
 
@@ -88,20 +89,29 @@ record SheetHeader(
     return titles.size() + 1L;
   }
 
-  boolean isRead(int column) {
+  private boolean isRead(int column) {
     String heading = headings.get(column);
     return REQUIRED.contains(heading) || (OPTIONAL.contains(heading) && !isIgnored(column));
   }
 
-  boolean isIgnored(int column) {
+  private boolean isIgnored(int column) {
     return !ignored.isEmpty()
         && (ignored.contains(headings.get(column)) || ignored.contains(numbered(column)));
   }
 
-  /** The column's heading if that is easy to type in a shell, and otherwise its number. */
-  String columnName(int column) {
-    String heading = headings.get(column);
-    return heading.matches("\\p{L}[-\\p{L}\\d _/.]*") ? heading : numbered(column);
+  /** The titles and columns that are passed over, and that the operator has not named. */
+  List<String> unread() {
+    Stream<String> lines =
+        IntStream.range(0, titles.size())
+            .filter(at -> !titles.get(at).isBlank())
+            .mapToObj(at -> lineName(at + 1L))
+            .filter(name -> !ignored.contains(name));
+    Stream<String> columns =
+        IntStream.range(0, headings.size())
+            .filter(column -> !isRead(column) && !isIgnored(column))
+            .mapToObj(
+                column -> headings.get(column).isEmpty() ? numbered(column) : headings.get(column));
+    return Stream.concat(lines, columns).toList();
   }
 
   private static String numbered(int column) {
@@ -124,10 +134,6 @@ record SheetHeader(
     for (int line = 1; line <= titles.size(); line++) {
       unknown.remove(lineName(line));
     }
-    unknown.removeIf(
-        name ->
-            name.matches("line:[1-9]\\d{0,17}")
-                && Long.parseLong(name.substring("line:".length())) > lastLine);
     for (int i = 0; i < headings.size(); i++) {
       if (!isRead(i)) {
         unknown.remove(headings.get(i));

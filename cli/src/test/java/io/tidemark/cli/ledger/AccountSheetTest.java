@@ -128,7 +128,7 @@ class AccountSheetTest {
         north/ops,EUR,5
         """;
     Map<Long, Object> rows = read(text, UTF_8);
-    assertThat(rows).containsOnlyKeys(1L, 2L, 3L, 5L);
+    assertThat(rows).containsOnlyKeys(3L, 5L);
     assertThat(rows.get(3L)).asString().contains("above the header");
   }
 
@@ -217,21 +217,19 @@ class AccountSheetTest {
   private Map<Long, Object> read(String text, Charset charset, Amounts amounts) throws IOException {
     Path file = Files.writeString(folder.resolve("accounts.csv"), text, charset);
     Map<Long, Object> rows = new TreeMap<>();
-    UnreadParts unread =
-        new AccountSheet(file, UTF_8, amounts, List.of())
-            .read(
-                new AccountSheet.Visitor() {
-                  @Override
-                  public void account(long line, Open.NewAccount account) {
-                    rows.put(line, account);
-                  }
+    new AccountSheet(file, UTF_8, amounts, List.of())
+        .read(
+            new AccountSheet.Visitor() {
+              @Override
+              public void account(long line, Open.NewAccount account) {
+                rows.put(line, account);
+              }
 
-                  @Override
-                  public void badRow(long line, String why) {
-                    rows.put(line, why);
-                  }
-                });
-    unread.doubts().forEach(doubt -> rows.putIfAbsent(doubt.line(), doubt));
+              @Override
+              public void badRow(long line, String why) {
+                rows.put(line, why);
+              }
+            });
     return rows;
   }
 }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What a dry run makes of the columns and titles that the import does not read. */
+/** No sheet passes on its looks, whatever it has that the import does not read. */
 class ImportCommandTest {
   private static final String PLAIN = "account;currency;balance\na/1;EUR;100\n";
 
@@ -123,7 +123,7 @@ class ImportCommandTest {
         "Omschrijving;Huur;Loon;Kas;Spaar;Rood"
       })
   void aColumnThatCouldHoldSignsOrUnitsStopsTheImport(String column) throws IOException {
-    assertStops(run(sheetWith(column)), "could be a balance's sign", "--ignore", "--total");
+    assertNeedsItsTotal(sheetWith(column));
   }
 
   @ParameterizedTest
@@ -138,8 +138,10 @@ class ImportCommandTest {
         "Notes;;",
         "details;Dr Smith;D"
       })
-  void namesDatesNotesAndEmptyColumnsPass(String column) throws IOException {
-    assertPasses(run(sheetWith(column)));
+  void otherColumnsPassIfTheTotalAgrees(String column) throws IOException {
+    String sheet = sheetWith(column);
+
+    assertPasses(run(sheet, "--total", "EUR=" + 100 * (sheet.lines().count() - 1)));
   }
 
   /** Each is how a debit and a credit are written. No two cells are alike. */
@@ -155,15 +157,13 @@ class ImportCommandTest {
         "-7#5;7#5"
       })
   void aColumnOfSignedAmountsStopsTheImportHoweverManyValuesItHas(String marks) throws IOException {
-    assertStops(run(sheetWithAmounts(marks)), "\"booked\"", "could be a balance's sign");
+    assertNeedsItsTotal(sheetWithAmounts(marks));
   }
 
   @Test
   void anOverdraftBesideNoMoneyStopsTheImport() throws IOException {
     for (String heading : List.of("overdraft", "name", "details")) {
-      assertStops(
-          run("account;currency;balance;" + heading + "\na/1;EUR;5;\na/2;EUR;-;75,00 DR\n"),
-          "75,00 DR");
+      assertNeedsItsTotal("account;currency;balance;" + heading + "\na/2;EUR;-;75,00 DR\n");
     }
   }
 
@@ -176,33 +176,34 @@ class ImportCommandTest {
         "a;x;1 a;Razem;3 a;y;2",
         "a;x;1 b;y;2 All;Razem;3",
         "a;x;1 a;Razem;1 b;y;7",
-        "a;x;1 a;y;2 a;Razem;3 a;z;9"
+        "a;x;1 a;y;2 a;Razem;3 a;z;9",
+        "a;x;5 a;Razem-1;5 a;y;1 a;z;2 a;Razem-2;3 a;Razem;8"
       })
   void aRowOfTotalsStopsTheImportWhateverItIsCalled(String rows) throws IOException {
     String sheet = "currency;bank;account;balance\nEUR;" + rows.replace(" ", "\nEUR;");
-    String line = "line:" + sheet.substring(0, sheet.indexOf("Razem")).lines().count();
 
-    assertStops(run(sheet), "row of totals", line);
-    assertPasses(run(sheet, "--ignore", line));
+    assertNeedsItsTotal(sheet);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DR 75.00", "EUR 75.00 DR", "75.00-", "(75.00)", "Af 75,00"})
+  void aDebitThatIsMarkedInTheDetailsIsNotOpenedAsACredit(String mark) throws IOException {
+    String sheet = "account;currency;balance;details\na/1;EUR;100;\na/2;EUR;75;" + mark;
+
+    assertNeedsItsTotal(sheet);
+    assertStops(run(sheet, "--total", "EUR=25"), "EUR add up to 17500");
   }
 
   @Test
-  void equalBalancesAreNoTotals() throws IOException {
-    assertPasses(run("bank;account;currency;balance\na;x;EUR;1\na;y;EUR;1\na;z;EUR;1\n"));
-  }
+  void whatIsPassedOverIsNamedUnlessItIsIgnoredAndThatReplacesNoTotal() throws IOException {
+    String sheet = "Saldi\naccount;currency;balance;Af Bij;\na/1;EUR;5;Bij;x\n";
+    String all = "--ignore=line:1,Af Bij,column:5";
 
-  @Test
-  void aSignBesideNoMoneyDoesNotMatter() throws IOException {
-    assertPasses(run("account;currency;balance;sign\na/1;EUR;0;D\na/2;EUR;5;\n"));
-  }
-
-  @Test
-  void theImportGoesOnOnceEachColumnThatItNamesIsIgnored() throws IOException {
-    String sheet = "account;currency;balance;Af Bij;\na/1;EUR;5;Bij;x\n";
-
-    assertStops(run(sheet), "\"af bij\" holds \"Bij\"", "--ignore 'af bij'", "--ignore 'column:5'");
-    assertStops(run(sheet, "--ignore", "Af Bij"), "column:5");
-    assertPasses(run(sheet, "--ignore", "Af Bij,column:5"));
+    assertStops(run(sheet), "ignored: line:1, af bij, column:5");
+    assertStops(run(sheet, all), "give --total EUR=");
+    Run checked = run(sheet, all, "--total=EUR=5");
+    assertPasses(checked);
+    assertThat(checked.output()).doesNotContain("ignored");
   }
 
   @ParameterizedTest
@@ -234,40 +235,21 @@ class ImportCommandTest {
   void aTitleThatStatesAUnitOrAScaleStopsTheImport(String title) throws IOException {
     String sheet = "Accounts\n" + title + "\n" + PLAIN;
 
-    assertStops(run(sheet), ":2: the title says", "--ignore 'line:2'");
-    assertPasses(run(sheet, "--ignore", "line:2"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Opening balances as of 31.01.2030",
-        "Exported 2030-01-31T08:00:00.000",
-        "ALL ACCOUNTS;;",
-        "Balances in EUR"
-      })
-  void aPlainTitlePasses(String title) throws IOException {
-    assertPasses(run(title + "\n" + PLAIN));
-  }
-
-  @Test
-  void aUnitMustAgreeWithTheOptions() throws IOException {
-    assertPasses(run("Amounts in EUR cents\n" + PLAIN, "--minor-units"));
-    assertStops(run("Amounts in EUR\n" + PLAIN, "--minor-units"), "\"EUR\"");
+    assertNeedsItsTotal(sheet);
   }
 
   @Test
   void aScaleBesideTheHeadingsStopsTheImport() throws IOException {
-    assertStops(run(sheetWith("(in thousands);")), "says \"thousands\"");
+    assertNeedsItsTotal(sheetWith("(in thousands);"));
   }
 
   @Test
-  void controlTotalsSettleEveryDoubtOnlyIfAllAgree() throws IOException {
+  void everyCurrencyNeedsATotalThatAgrees() throws IOException {
     String sheet = "In thousands\n" + sheetWith("Segno;Avere;Dare") + "a/9;JPY;7;Avere\n";
 
     assertPasses(run(sheet, "--total", "EUR=200.00", "--total", "jpy=7"));
     assertStops(run(sheet, "--total", "EUR=0", "--total", "JPY=7"), "EUR add up to 20000");
-    assertStops(run(sheet, "--total", "EUR=200"), "balances in JPY too");
+    assertStops(run(sheet, "--total", "EUR=200"), "give --total JPY=");
     assertStops(run(PLAIN, "--total", "EUR=100", "--total", "USD=1"), "USD add up to 0");
   }
 
@@ -316,6 +298,12 @@ class ImportCommandTest {
     var out = new PrintWriter(output, true);
     int exit = Main.commandLine().setOut(out).setErr(out).execute(arguments.toArray(String[]::new));
     return new Run(exit, output.toString());
+  }
+
+  /** No sheet here adds up to a cent. */
+  private void assertNeedsItsTotal(String sheet) throws IOException {
+    assertStops(run(sheet), "give --total EUR=");
+    assertStops(run(sheet, "--total", "EUR=0.01"), "EUR add up to");
   }
 
   private static void assertStops(Run run, String... words) {

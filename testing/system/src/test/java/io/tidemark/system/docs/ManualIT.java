@@ -78,7 +78,7 @@ class ManualIT {
     Files.writeString(
         folder.resolve("accounts.csv"), new Page("docs/cli.md").blocks("csv").getFirst().text());
 
-    shell.ok("tidemark ledger import accounts.csv");
+    shell.ok("tidemark ledger import accounts.csv --total EUR=1250.00");
 
     assertThat(shell.ok("tidemark call ledger.account '{\"account\": \"north/payroll\"}'"))
         .contains("125000");

@@ -88,15 +88,16 @@ class CommandsIT {
             .mapToObj(i -> "bank-" + i % 2 + "/" + i + ";EUR;1.000,50\n")
             .collect(Collectors.joining("", "account;currency;balance\n", ""));
     String file = Files.writeString(folder.resolve("a.csv"), rows).toString();
-    assertThat(run("ledger", "import", file).out()).contains("1200 opened");
-    assertThat(run("ledger", "import", file).out()).contains("0 opened, 1200 already open");
+    String total = "--total=EUR=1200600";
+    assertThat(run("ledger", "import", file, total).out()).contains("1200 opened");
+    assertThat(run("ledger", "import", file, total).out()).contains("0 opened, 1200 already open");
     Files.writeString(
         Path.of(file), rows.replace("/700;EUR;1.000", "/700;EUR;2.000") + "bank-0/new;EUR;1\n");
-    Run changed = run("ledger", "import", file);
+    Run changed = run("ledger", "import", file, "--total=EUR=1201601");
     assertThat(changed.exit()).isEqualTo(1);
     assertThat(changed.err()).contains("a.csv:702: bank-0/700 is already open").hasLineCount(1);
     Files.writeString(Path.of(file), "account;currency;balance;branch\nbnk-1/new;EUR;1;x\n");
-    Run slip = run("ledger", "import", file);
+    Run slip = run("ledger", "import", file, "--total=EUR=1");
     assertThat(slip.exit()).isEqualTo(1);
     assertThat(slip.err()).contains("ignored: branch", "a.csv:2: there is no bank bnk-1");
 
