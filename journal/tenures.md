@@ -29,6 +29,7 @@ A transaction does not know its own ID, but a row has the version of the transac
 | --- | --- |
 | `begun/TABLE/NUMBER` | The rows so far were plain, or were those of another application, which it names |
 | `left/TABLE` | Which version was the last to declare it |
+| `silenced/TABLE/NUMBER` | Which version made events of it, when the next made none |
 | `checked/APPLICATION` | That version's indexes have been held against its rows |
 
 Within one application's time, its newest rule still decides who reads a row, and grants go by the newest state. Narrowing a rule must hide old rows too.
@@ -39,7 +40,6 @@ A first draft loaded the former version's code with the catalog. That would have
 
 The first version, f1f50a51, kept only a table's latest `begun` mark. A table that moved to another application and back then hid its first application's own rows and events, so every mark is now kept.
 It also took a table that 0.3.0 had given up, which has no `left` mark, for the next application's own. Such rows are now hidden unless the cluster has only ever had one application.
-A fourth mark, for [events of a type that was left out](bugs/feed-skips-a-removed-application.md), was taken out again.
 
 ## What is left
 

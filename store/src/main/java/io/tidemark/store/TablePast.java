@@ -22,7 +22,9 @@ public final class TablePast {
   public enum Holder {
     SAME,
     NONE,
-    OTHER
+    OTHER,
+    /** Some application had it, and gave it up under a release that left no mark. */
+    UNKNOWN
   }
 
   /** A stretch in which a table had one holder. */
@@ -32,13 +34,13 @@ public final class TablePast {
       return switch (holder) {
         case SAME -> present;
         case NONE -> Table.of(present.name(), Table.Layout.LARGE);
-        case OTHER -> Catalog.unreadable(Table.of(present.name(), Table.Layout.LARGE));
+        case OTHER, UNKNOWN -> Catalog.unreadable(Table.of(present.name(), Table.Layout.LARGE));
       };
     }
   }
 
   /**
-   * The last version of an application that had a table.
+   * The last version of an application that had a table, or that made events of it.
    *
    * @param code loads that version, unless this node no longer holds it
    * @param throughSeqno when that version stopped being active
@@ -46,12 +48,16 @@ public final class TablePast {
   public record Former(
       String table, String application, Supplier<Optional<Application>> code, long throughSeqno) {}
 
+  /** Stands for an {@link Holder#UNKNOWN} holder. No application has this name. */
+  public static final String SOME_APPLICATION = "/";
+
   private static final List<Era> ALWAYS_THE_SAME = List.of(new Era(Range.all(), Holder.SAME));
 
   /** For each table, who had it through each of these sequence numbers. Empty if it was plain. */
   private final Map<String, SortedMap<Long, Optional<String>>> holders = new HashMap<>();
 
   private final Map<String, Former> left = new TreeMap<>();
+  private final List<Former> silenced = new ArrayList<>();
 
   TablePast() {}
 
@@ -66,6 +72,16 @@ public final class TablePast {
     left.put(former.table(), former);
   }
 
+  /** The next version made no events of the table. */
+  public void silenced(Former former) {
+    silenced.add(former);
+  }
+
+  /** Each time that a version of the application has left out a type of event. */
+  public List<Former> silencedBy(String application) {
+    return silenced.stream().filter(each -> each.application().equals(application)).toList();
+  }
+
   /** The version that last gave the table up, whether or not another has declared it since. */
   public @Nullable Former lastToLeave(String table) {
     return left.get(table);
@@ -76,7 +92,8 @@ public final class TablePast {
     return left.values().stream().filter(each -> each.application().equals(application)).toList();
   }
 
-  List<Era> eras(String table, @Nullable String present) {
+  /** The whole past of a table as an application sees it, oldest first. */
+  public List<Era> eras(String table, @Nullable String present) {
     SortedMap<Long, Optional<String>> earlier = holders.get(table);
     if (earlier == null) {
       return ALWAYS_THE_SAME;
@@ -84,14 +101,18 @@ public final class TablePast {
     List<Era> eras = new ArrayList<>();
     long afterSeqno = -1;
     for (var each : earlier.entrySet()) {
-      Holder holder =
-          each.getValue()
-              .map(name -> name.equals(present) ? Holder.SAME : Holder.OTHER)
-              .orElse(Holder.NONE);
+      Holder holder = each.getValue().map(name -> holderOf(name, present)).orElse(Holder.NONE);
       eras.add(new Era(Range.openClosed(afterSeqno, each.getKey()), holder));
       afterSeqno = each.getKey();
     }
     eras.add(new Era(Range.greaterThan(afterSeqno), Holder.SAME));
     return eras;
+  }
+
+  private static Holder holderOf(String name, @Nullable String present) {
+    if (name.equals(SOME_APPLICATION)) {
+      return Holder.UNKNOWN;
+    }
+    return name.equals(present) ? Holder.SAME : Holder.OTHER;
   }
 }

@@ -32,6 +32,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of a plain feed: transactions, with the changes that one reader may see.
@@ -89,17 +91,26 @@ final class ChangePages implements FeedPages<FeedPage> {
   public FeedPosition add(
       DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
     List<LoggedRow> rows = new ArrayList<>();
+    List<LoggedRow> leftOut = new ArrayList<>();
     for (String table : span.tablesAfter(after)) {
       if (selection.has(table)) {
-        rows.addAll(rowsOf(table, span, after, sight, access));
+        rows.addAll(
+            rowsOf(
+                table,
+                span,
+                sight,
+                access,
+                each -> each.firstRow(span, after, sight).ifPresent(leftOut::add)));
       }
     }
+    Optional<LoggedRow> barrier = leftOut.stream().min(LoggedRow.LOG_ORDER);
     rows.removeIf(row -> !row.follows(after));
     rows.sort(LoggedRow.LOG_ORDER);
 
     List<LoggedTransaction> shown =
         new ArrayList<>(selection.allTables() ? span.callsShownTo(reader) : List.of());
     rows.forEach(row -> shown.add(row.transaction()));
+    barrier.ifPresent(row -> shown.removeIf(each -> each.id().seqno() >= row.seqno()));
     shown.sort(Comparator.comparingLong(transaction -> transaction.id().seqno()));
 
     long addedSeqno = after.passedSeqno();
@@ -119,7 +130,20 @@ final class ChangePages implements FeedPages<FeedPage> {
         }
       }
     }
-    return after.orAfter(span.through());
+    if (barrier.isEmpty()) {
+      return after.orAfter(span.through());
+    }
+    if (bytes == 0) {
+      throw refusalOf(barrier.get());
+    }
+    return shown.isEmpty() ? after : after.orAfter(shown.getLast().id());
+  }
+
+  private TidemarkException refusalOf(LoggedRow row) {
+    return TidemarkException.forbidden(
+        ("%s may not read the next rows of table %s, as their application no longer declares it."
+                + " Go on from the same place once it does, or with a list of tables that lacks it, or after %s")
+            .formatted(reader.name(), row.table(), row.transaction().id()));
   }
 
   @Override
@@ -160,11 +184,14 @@ final class ChangePages implements FeedPages<FeedPage> {
 
   /**
    * Each row goes by the rule of whoever had the table when it was written. A feed cannot come back
-   * to what it leaves out. So a plain table keeps its rule in a drop, and a feed that names a
-   * closed table stops before its rows.
+   * to what it leaves out. So a plain table keeps its rule in a drop.
    */
   private List<LoggedRow> rowsOf(
-      String table, DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
+      String table,
+      DecodedSpan span,
+      Viewer.Sight sight,
+      ReadRights access,
+      Consumer<LeftOut> leftOut) {
     Catalog catalog = access.catalog().latest();
     Table declared = catalog.table(table);
     boolean isClosed = !reader.readsEverything() && catalog.isRetired(table);
@@ -173,19 +200,26 @@ final class ChangePages implements FeedPages<FeedPage> {
     }
     List<LoggedRow> rows = new ArrayList<>();
     for (TablePast.Era era : catalog.eras(table)) {
-      if (!reader.readsEverything()
-          && !selection.allTables()
-          && (era.holder() == TablePast.Holder.OTHER
-              || (isClosed && era.holder() == TablePast.Holder.SAME))
-          && span.rowsOf(table, era.seqnos()).stream().anyMatch(row -> row.follows(after))) {
-        throw TidemarkException.forbidden(
-            ("%s may not read the next rows of table %s, as their application no longer declares it."
-                    + " Go on from the same place once it does, or else from a later one or without that table")
-                .formatted(reader.name(), table));
+      boolean hasNoRule =
+          switch (era.holder()) {
+            case NONE -> false;
+            case SAME -> isClosed;
+            case OTHER, UNKNOWN -> !reader.readsEverything();
+          };
+      if (hasNoRule) {
+        leftOut.accept(leftOutOf(table, era, catalog.past().lastToLeave(table)));
       }
       rows.addAll(sight.rows(span, era.rulesOf(declared), era.seqnos()));
     }
     return rows;
+  }
+
+  /** Whoever names a table is told of any row. Others are told of those that were once theirs. */
+  private LeftOut leftOutOf(String table, TablePast.Era era, TablePast.@Nullable Former former) {
+    return selection.allTables() && former != null && era.seqnos().contains(former.throughSeqno())
+        ? new LeftOut(
+            table, era.seqnos().intersection(Range.atMost(former.throughSeqno())), former.code())
+        : new LeftOut(table, era.seqnos(), Optional::empty);
   }
 
   private static Change.Builder change(LoggedRow row) {

@@ -2,6 +2,8 @@ package io.tidemark.replica.feed;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.EventType;
@@ -13,11 +15,12 @@ import io.tidemark.replica.tail.LoggedRow;
 import io.tidemark.replica.tail.Selection;
 import io.tidemark.replica.tail.Viewer;
 import io.tidemark.store.TablePast;
-import io.tidemark.store.engine.EngineException;
 import io.tidemark.wire.v1.EventPage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** The pages of one application's events, as one reader may see them. */
 final class EventPages implements FeedPages<EventPage> {
@@ -28,6 +31,9 @@ final class EventPages implements FeedPages<EventPage> {
   private final FeedHost host;
   private EventPage.Builder page = EventPage.newBuilder();
   private long bytes;
+
+  /** As of the catalog of the last {@link #selection}. */
+  private List<LeftOut> leftOut = List.of();
 
   EventPages(String application, FeedHost host) {
     this.host = host;
@@ -41,36 +47,36 @@ final class EventPages implements FeedPages<EventPage> {
 
   @Override
   public Selection selection(ReadRights access) {
+    Set<String> tables = tablesWithEvents(access);
+    leftOut = findLeftOut(access.catalog().latest().past(), tables);
     return Selection.rowsOf(
-        types(access).stream().map(type -> type.table().name()).collect(toSet()));
+        Sets.union(tables, leftOut.stream().map(LeftOut::table).collect(toSet())));
   }
 
   @Override
   public FeedPosition add(
       DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
+    Optional<LoggedRow> barrier =
+        leftOut.stream()
+            .flatMap(each -> each.firstEvent(span, after, sight).stream())
+            .min(LoggedRow.LOG_ORDER);
+    FeedPosition reached = after;
     try {
-      List<LoggedEvent> events = new ArrayList<>();
-      for (EventType type : types(access)) {
-        for (TablePast.Era era : access.catalog().latest().eras(type.table().name())) {
-          if (era.holder() == TablePast.Holder.SAME) {
-            events.addAll(sight.events(span, type, era.seqnos()));
-          }
+      for (LoggedEvent event : eventsOf(span, sight, access)) {
+        if (barrier.isPresent() && event.row().follows(barrier.get().position())) {
+          break;
         }
-      }
-      events.sort(LOG_ORDER);
-      for (LoggedEvent event : events) {
         if (event.row().follows(after)) {
           page.addEvents(event.message());
           bytes += event.message().getSerializedSize();
+          reached = event.row().position();
           if (bytes >= PAGE_BYTES) {
-            return event.row().position();
+            return reached;
           }
         }
       }
-      return after.orAfter(span.through());
     } catch (RuntimeException | LinkageError | StackOverflowError | AssertionError e) {
-      if (e instanceof EngineException
-          || (e instanceof TidemarkException error && error.code().retryable())) {
+      if (FeedPages.isPassing(e)) {
         throw e;
       }
       // The cause may quote another member's row, so only the log has it.
@@ -80,6 +86,59 @@ final class EventPages implements FeedPages<EventPage> {
           "application %s failed to make an event after %s; see this node's log"
               .formatted(application, after));
     }
+    if (barrier.isPresent() && bytes == 0) {
+      throw refusalOf(barrier.get());
+    }
+    return barrier.isPresent() ? reached : after.orAfter(span.through());
+  }
+
+  private List<LoggedEvent> eventsOf(DecodedSpan span, Viewer.Sight sight, ReadRights access) {
+    List<LoggedEvent> events = new ArrayList<>();
+    for (EventType type : types(access)) {
+      for (TablePast.Era era : access.catalog().latest().eras(type.table().name())) {
+        if (era.holder() == TablePast.Holder.SAME) {
+          events.addAll(sight.events(span, type, era.seqnos()));
+        }
+      }
+    }
+    events.sort(LOG_ORDER);
+    return events;
+  }
+
+  /** The rows that may have made events of this application, and make none now. */
+  private List<LeftOut> findLeftOut(TablePast past, Set<String> tablesWithEvents) {
+    List<LeftOut> found = new ArrayList<>();
+    for (TablePast.Former former : past.silencedBy(application)) {
+      Range<Long> then = Range.atMost(former.throughSeqno());
+      for (TablePast.Era era : past.eras(former.table(), application)) {
+        // An application that took over the table with its rows has also taken over their era.
+        boolean isLeftOut =
+            era.holder() == TablePast.Holder.SAME
+                ? !tablesWithEvents.contains(former.table()) && era.seqnos().isConnected(then)
+                : era.seqnos().contains(former.throughSeqno());
+        if (isLeftOut) {
+          found.add(new LeftOut(former.table(), era.seqnos().intersection(then), former.code()));
+        }
+      }
+    }
+    for (String table : tablesWithEvents) {
+      past.eras(table, application).stream()
+          .filter(era -> era.holder() == TablePast.Holder.UNKNOWN)
+          .forEach(era -> found.add(new LeftOut(table, era.seqnos(), Optional::empty)));
+    }
+    return found;
+  }
+
+  private TidemarkException refusalOf(LoggedRow row) {
+    return new TidemarkException(
+        ErrorCode.NOT_FOUND,
+        ("the next row of table %s may have been an event, which the active version of %s does not make."
+                + " Go on from the same place once a version does, or after %s to pass over it")
+            .formatted(row.table(), application, row.position()));
+  }
+
+  private Set<String> tablesWithEvents(ReadRights access) {
+    return types(access).stream().map(type -> type.table().name()).collect(toSet());
   }
 
   @Override

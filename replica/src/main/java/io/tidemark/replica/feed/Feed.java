@@ -177,8 +177,10 @@ public final class Feed<P extends Message> {
       Viewer.Sight sight = viewer.lookAt(found.spans(), access, access.watermark().seqno());
       FeedPosition through = after;
       for (DecodedSpan span : found.spans()) {
-        if (pages.bytes() < FeedPages.PAGE_BYTES) {
-          through = pages.add(span, through, sight, access);
+        through = pages.add(span, through, sight, access);
+        if (pages.bytes() >= FeedPages.PAGE_BYTES
+            || through.passedSeqno() < span.through().seqno()) {
+          break;
         }
       }
       return through;

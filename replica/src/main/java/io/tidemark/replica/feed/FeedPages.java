@@ -1,11 +1,13 @@
 package io.tidemark.replica.feed;
 
 import com.google.protobuf.Message;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.tail.DecodedSpan;
 import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.replica.tail.Selection;
 import io.tidemark.replica.tail.Viewer;
+import io.tidemark.store.engine.EngineException;
 
 /**
  * What a {@link Feed} makes of the log: changes to rows, or an application's events. It gathers one
@@ -23,7 +25,11 @@ interface FeedPages<P extends Message> {
   /** What the pages need of the log, which may change with the catalog. */
   Selection selection(ReadRights access);
 
-  /** Adds what the span has after a place, until the page is full. Returns where it stopped. */
+  /**
+   * Adds what the span has after a place, until the page is full. Returns where it stopped. Before
+   * what is {@link LeftOut} it stops too, and throws if the page is empty, so that the reader has
+   * all that comes first.
+   */
   FeedPosition add(DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access);
 
   /** The size of what has been added to the present page. */
@@ -31,4 +37,10 @@ interface FeedPages<P extends Message> {
 
   /** Ends the page, and begins the next. */
   P finish(FeedPosition through);
+
+  /** Whether an application's function has only passed on that this node cannot read just now. */
+  static boolean isPassing(Throwable thrown) {
+    return thrown instanceof EngineException
+        || (thrown instanceof TidemarkException error && error.code().retryable());
+  }
 }

@@ -67,6 +67,8 @@ public record TableDrop(boolean wasPlain, @Nullable Bytes after, long deleted) {
     if (declared == null) {
       var closed = new Declaration(table.layout(), new TreeMap<>());
       tx.set(new StoredTable(Declaration.TABLE).key(key), closed.encode().array());
+    } else {
+      Tenures.noteDrop(name, tx);
     }
     Deployment.beginEpoch(tx); // That also has the leader look for work.
   }

@@ -9,6 +9,7 @@ import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Declaration;
+import io.tidemark.store.StoredTable;
 import io.tidemark.store.TablePast;
 import io.tidemark.store.txn.StoredTransaction;
 import java.util.List;
@@ -35,8 +36,8 @@ final class Tenures {
   /** Before an application's name: the named version's indexes have been held against its rows. */
   private static final String CHECKED = "checked/";
 
-  /** No application has this name. */
-  private static final String UNKNOWN = "/";
+  /** Before a table and a number: the named version made events of it, and the next makes none. */
+  private static final String SILENCED = "silenced/";
 
   private record Mark(String application, String version) {}
 
@@ -48,14 +49,22 @@ final class Tenures {
   /**
    * Notes a change of an application's version. Call it before the new declarations are written.
    *
+   * @param active the active version's code. If this node lacks it, any table may have had events
    * @param next the new version's parts, which are none if the application is removed
    */
   static void noteWhatEnds(
-      String application, Deployment now, List<Application> next, StoredTransaction tx) {
+      String application,
+      Deployment now,
+      @Nullable ApplicationVersion active,
+      List<Application> next,
+      StoredTransaction tx) {
     Bytes last = Json.write(new Mark(application, now.active()));
     for (String table : now.tables()) {
       if (next.stream().noneMatch(part -> declares(part, table))) {
         tx.put(TABLE, Bytes.utf8(LEFT + table), last);
+      }
+      if ((active == null || makeEvents(active.parts(), table)) && !makeEvents(next, table)) {
+        tx.put(TABLE, numbered(SILENCED, table, tx), last);
       }
     }
   }
@@ -64,10 +73,7 @@ final class Tenures {
   static void noteBeginning(String application, String table, StoredTransaction tx) {
     String before = Declaration.of(table, tx) == null ? null : lastHolder(table, tx);
     if (!application.equals(before)) {
-      tx.put(
-          TABLE,
-          Bytes.utf8(BEGUN + table + "/" + Deployment.nextEpoch(tx)),
-          Json.write(new Before(before)));
+      tx.put(TABLE, numbered(BEGUN, table, tx), Json.write(new Before(before)));
     }
   }
 
@@ -78,7 +84,15 @@ final class Tenures {
       return left.application();
     }
     SortedMap<String, Deployment> ever = Deployment.all(state);
-    return ever.size() == 1 ? ever.firstKey() : UNKNOWN;
+    return ever.size() == 1 ? ever.firstKey() : TablePast.SOME_APPLICATION;
+  }
+
+  /** Sets a drop's deletes apart from the rows of a version that left no mark. */
+  static void noteDrop(String table, StoredTransaction tx) {
+    if (find(LEFT + table, tx) == null) {
+      Bytes mark = Json.write(new Mark(lastHolder(table, tx), Deployment.NONE));
+      tx.set(new StoredTable(TABLE).key(Bytes.utf8(LEFT + table)), mark.array());
+    }
   }
 
   static void noteChecked(String application, String version, StoredTransaction tx) {
@@ -103,6 +117,10 @@ final class Tenures {
       } else if (key.startsWith(LEFT)) {
         Mark mark = Json.readStored(row.value(), Mark.class);
         catalog.past().left(former(key.substring(LEFT.length()), mark, seqno, library));
+      } else if (key.startsWith(SILENCED)) {
+        Mark mark = Json.readStored(row.value(), Mark.class);
+        String table = key.substring(SILENCED.length(), key.lastIndexOf('/'));
+        catalog.past().silenced(former(table, mark, seqno, library));
       }
     }
   }
@@ -124,5 +142,15 @@ final class Tenures {
 
   private static boolean declares(Application part, String table) {
     return part.tables().stream().anyMatch(each -> each.name().equals(table));
+  }
+
+  private static boolean makeEvents(List<Application> parts, String table) {
+    return parts.stream()
+        .flatMap(part -> part.events().stream())
+        .anyMatch(type -> type.table().name().equals(table));
+  }
+
+  private static Bytes numbered(String kind, String table, Reader state) {
+    return Bytes.utf8(kind + table + "/" + Deployment.nextEpoch(state));
   }
 }

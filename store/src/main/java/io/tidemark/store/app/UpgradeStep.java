@@ -3,6 +3,7 @@ package io.tidemark.store.app;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Declaration;
@@ -21,7 +22,11 @@ import org.slf4j.LoggerFactory;
  * for each of its indexes, check or fill those page by page, and activate it.
  */
 record UpgradeStep(
-    String application, Deployment now, StoredTransaction tx, Suitability suitability) {
+    String application,
+    Deployment now,
+    StoredTransaction tx,
+    Suitability suitability,
+    Library library) {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeStep.class);
 
   /** Gives up any other upgrade, and begins one to this version. */
@@ -34,7 +39,7 @@ record UpgradeStep(
     if (version.equals(now.active())) {
       now.withNext(null).store(application, tx);
     } else if (version.equals(Deployment.NONE)) {
-      Tenures.noteWhatEnds(application, now, List.of(), tx);
+      noteWhatEnds(List.of());
       now.withActive(version, List.of(), List.of()).store(application, tx);
     } else {
       now.withNext(new Upgrade(version, null)).store(application, tx);
@@ -108,7 +113,7 @@ record UpgradeStep(
   }
 
   private void activate(ApplicationVersion code) {
-    Tenures.noteWhatEnds(application, now, code.parts(), tx);
+    noteWhatEnds(code.parts());
     if (code.hasIndexes()) {
       Tenures.noteChecked(application, next().version(), tx);
     }
@@ -134,6 +139,10 @@ record UpgradeStep(
     deleteNotes();
     now.withActive(next().version(), code.tableNames(), code.procedureNames())
         .store(application, tx);
+  }
+
+  private void noteWhatEnds(List<Application> next) {
+    Tenures.noteWhatEnds(application, now, library.find(application, now.active()), next, tx);
   }
 
   /** Lets go of the builds that the upgrade under way has begun, if there is one. */

@@ -206,7 +206,8 @@ public final class Upgrades {
   }
 
   private UpgradeStep upgrade(String name, Deployment now, StoredTransaction tx) {
-    return new UpgradeStep(name, now, tx, new Suitability(catalogs.builtIn(), adoptsPlainTables));
+    return new UpgradeStep(
+        name, now, tx, new Suitability(catalogs.builtIn(), adoptsPlainTables), catalogs.library());
   }
 
   /** The way on for an upgrade whose code this node holds. */

@@ -22,6 +22,7 @@ import io.tidemark.store.IndexSpace;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
+import io.tidemark.store.TablePast;
 import io.tidemark.store.app.Activation;
 import io.tidemark.store.app.ApplicationVersion;
 import io.tidemark.store.app.Census;
@@ -328,6 +329,25 @@ class UpgradesTest {
     try (Snapshot head = leader.store.snapshot()) {
       assertIndexIsRight(head);
     }
+  }
+
+  @Test
+  void anEmptyTableThatAnEarlierReleaseGaveUpIsNotTakenForAnotherApplications() {
+    list(v1);
+    list(Deployment.NONE);
+    var marks = new StoredTable(Table.of("sys.tenures", Table.Layout.LARGE));
+    leader.execute(
+        new Operation.Inline(
+            tx -> {
+              ((StoredTransaction) tx).set(marks.key(Bytes.utf8("left/rows")), null);
+              tx.put(Deployment.TABLE, Bytes.utf8("other"), Json.write(Deployment.NEW));
+            }));
+
+    list(v1);
+
+    assertThat(catalogs.latest().eras("rows"))
+        .extracting(TablePast.Era::holder)
+        .endsWith(TablePast.Holder.UNKNOWN, TablePast.Holder.SAME);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Bytes;
@@ -11,13 +12,11 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.client.Change;
-import io.tidemark.client.Event;
 import io.tidemark.client.Events;
 import io.tidemark.client.Feed;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.replica.tail.FeedPosition;
@@ -117,19 +116,49 @@ class OldRowsIT {
   }
 
   @Test
-  @KnownIssue(
-      value = "events pass over the rows of a type that the active version lacks",
-      failsWith = "the events, or an error")
   void anEventIsNotSkippedWhileItsTypeIsLeftOut() throws Exception {
+    deploy(Rates.Second.class);
+    TxId before = admin.write(Write.call("fix", "before")).id();
     deploy(Rates.class);
     TxId fixed = admin.write(Write.call("fix", "first")).id();
     deploy(Rates.Second.class);
+    TxId later = admin.write(Write.call("fix", "later")).id();
 
-    try {
-      assertThat(eventsOf(birch)).as("the events, or an error").containsExactly(fixed);
-    } catch (TidemarkException refusal) {
-      assertThat(refusal).hasMessageContaining("rates");
-    }
+    List<TxId> seen = new ArrayList<>();
+    Throwable refusal = catchThrowable(() -> readEvents(alder, TxId.ZERO.toString(), seen));
+    assertThat(refusal).hasMessageContainingAll("table rates", "after " + fixed);
+    assertThat(seen).containsExactly(before);
+
+    readEvents(alder, refusal.toString().replaceFirst(".* after (\\S+) .*", "$1"), seen);
+    assertThat(seen).containsExactly(before, later);
+  }
+
+  @Test
+  void aFeedOfAllTablesStopsBeforeARowThatIsLeftOut() throws Exception {
+    birch.write(Write.put("notes", Bytes.utf8("birch/1"), Bytes.utf8("before")));
+    deploy(Rates.class);
+    admin.write(Write.call("fix", "first"));
+    shell.ok("tidemark app remove --dir c fixing");
+
+    List<Change> seen = new ArrayList<>();
+    assertThatThrownBy(() -> readFeed(birch, List.of(), seen)).hasMessageContaining("table rates");
+    assertThat(valuesOf(seen)).containsExactly("before");
+
+    deploy(Rates.class);
+    assertThat(feedOf(birch, List.of())).containsExactly("before", "first");
+  }
+
+  @Test
+  void whatIsLeftOutStopsNobodyWhoCouldNotHaveSeenIt() throws Exception {
+    deploy(Rates.Second.class);
+    admin.write(Write.call("fix", "secret"));
+    deploy(Rates.class);
+    TxId fixed = admin.write(Write.call("fix", "public")).id();
+
+    assertThat(eventsOf(birch)).containsExactly(fixed);
+    assertThat(feedOf(birch, List.of())).containsExactly("public");
+    assertThatThrownBy(() -> eventsOf(alder)).hasMessageContaining("table notices");
+    assertThatThrownBy(() -> feedOf(alder, List.of())).hasMessageContaining("table notices");
   }
 
   private void deploy(Class<? extends Application> version) throws IOException {
@@ -150,25 +179,40 @@ class OldRowsIT {
   }
 
   private List<String> feedOf(TidemarkClient reader) throws InterruptedException {
-    TxId now = admin.version(View.LINEARIZABLE);
+    return feedOf(reader, List.of("rates"));
+  }
+
+  private List<String> feedOf(TidemarkClient reader, List<String> tables)
+      throws InterruptedException {
     List<Change> changes = new ArrayList<>();
-    try (Feed feed = reader.feed(TxId.ZERO, List.of("rates"))) {
-      while (feed.position().compareTo(now) < 0) {
-        changes.addAll(feed.poll(Duration.ofMillis(200)));
-      }
-    }
+    readFeed(reader, tables, changes);
     return valuesOf(changes);
   }
 
-  private List<TxId> eventsOf(TidemarkClient reader) throws InterruptedException {
+  private void readFeed(TidemarkClient reader, List<String> tables, List<Change> seen)
+      throws InterruptedException {
     TxId now = admin.version(View.LINEARIZABLE);
-    List<Event> all = new ArrayList<>();
-    try (Events events = reader.events("fixing", TxId.ZERO.toString())) {
-      while (FeedPosition.parse(events.cursor()).passedSeqno() < now.seqno()) {
-        all.addAll(events.poll(Duration.ofMillis(200)));
+    try (Feed feed = reader.feed(TxId.ZERO, tables)) {
+      while (feed.position().compareTo(now) < 0) {
+        seen.addAll(feed.poll(Duration.ofMillis(200)));
       }
     }
-    return all.stream().map(Event::txid).toList();
+  }
+
+  private List<TxId> eventsOf(TidemarkClient reader) throws InterruptedException {
+    List<TxId> all = new ArrayList<>();
+    readEvents(reader, TxId.ZERO.toString(), all);
+    return all;
+  }
+
+  private void readEvents(TidemarkClient reader, String after, List<TxId> seen)
+      throws InterruptedException {
+    TxId now = admin.version(View.LINEARIZABLE);
+    try (Events events = reader.events("fixing", after)) {
+      while (FeedPosition.parse(events.cursor()).passedSeqno() < now.seqno()) {
+        events.poll(Duration.ofMillis(200)).forEach(event -> seen.add(event.txid()));
+      }
+    }
   }
 
   private static List<String> valuesOf(List<Change> changes) {
