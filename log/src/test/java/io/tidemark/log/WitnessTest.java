@@ -5,10 +5,12 @@ import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.api.TxId;
+import io.tidemark.log.WitnessState.PeerNote;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +34,18 @@ class WitnessTest {
       Files.delete(folder.resolve("c.n1.witness"));
       Files.delete(folder);
     }
+  }
+
+  @Test
+  void theMostPeersFitBesideTheLongestVote() {
+    var vote = new Vote(4, new NodeId("n".repeat(64), Integer.MAX_VALUE).toString(), true);
+    var peers = Collections.nCopies(WitnessState.MAX_PEERS, new PeerNote(1, 2, -3, 4));
+    var state = new WitnessState(77, vote, new TxId(4, 9), new TxId(4, 8), peers);
+    var slots = ByteBuffer.allocate(1024);
+
+    new Witness(slots).update(state);
+
+    assertThat(new Witness(slots).read()).contains(state);
   }
 
   @Test

@@ -38,7 +38,7 @@ public final class Ballots {
   }
 
   /** Grants a request that it listens to, if the candidate's log may have every commit. */
-  public boolean grant(VoteRequest request) {
+  public boolean grant(VoteRequest request, long now) {
     Floors floors = state.floors();
     boolean isBehind = request.last().compareTo(log.last()) < 0;
     if (floors.isAbove(request.last())
@@ -49,7 +49,7 @@ public final class Ballots {
       // With a full or stalled disk it could not deliver the vote, and would only lure candidates
       // into raising their terms, again and again.
       if (state.voteIsDurable()) {
-        answer(request);
+        answer(request, now);
       }
       return state.voteIsDurable();
     }
@@ -60,22 +60,23 @@ public final class Ballots {
     return true;
   }
 
-  public void advance() {
+  public void advance(long now) {
     if (unanswered != null && state.voteIsDurable()) {
       if (unanswered.term() == state.term() && state.confirmed()) {
-        answer(unanswered);
+        answer(unanswered, now);
       }
       unanswered = null;
     }
   }
 
-  private void answer(VoteRequest request) {
+  private void answer(VoteRequest request, long now) {
     var vote =
         new VoteGranted(
             state.origin(),
             request.from().boot(),
             request.term(),
             request.poll(),
+            now,
             state.sightings(),
             state.floors().proofs());
     host.send(request.from().member(), vote);

@@ -66,6 +66,12 @@ public sealed interface Message {
     Proofs proofs();
   }
 
+  /** Helps to make a majority, and so says what its sender's clock shows. */
+  interface Stamped {
+    /** In a vote or a request for one of release 0.3.0, which has none, it is {@code NEVER}. */
+    long stamp();
+  }
+
   /** Small and urgent: must never queue behind {@link Bulk} messages. */
   sealed interface Control extends Message {}
 
@@ -154,7 +160,7 @@ public sealed interface Message {
       boolean proposalsQueue,
       @Nullable Archived archived,
       List<Gap> gaps)
-      implements Control {}
+      implements Control, Stamped {}
 
   /**
    * All that release 0.2.0 can say or hear of floors in an {@link Ack}.
@@ -185,13 +191,25 @@ public sealed interface Message {
 
   /** Asks for a vote in {@code term}. A refusal is silent. */
   record VoteRequest(
-      Origin from, long term, Poll poll, TxId last, List<Sighting> sightings, Proofs proofs)
-      implements Control, Gossip {}
+      Origin from,
+      long term,
+      Poll poll,
+      TxId last,
+      long stamp,
+      List<Sighting> sightings,
+      Proofs proofs)
+      implements Control, Gossip, Stamped {}
 
   /** Grants what a {@link VoteRequest} asked. */
   record VoteGranted(
-      Origin from, long toBoot, long term, Poll poll, List<Sighting> sightings, Proofs proofs)
-      implements Control, Gossip {}
+      Origin from,
+      long toBoot,
+      long term,
+      Poll poll,
+      long stamp,
+      List<Sighting> sightings,
+      Proofs proofs)
+      implements Control, Gossip, Stamped {}
 
   /**
    * The leader of {@code term} has stepped down in the receiver's favour.

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,6 +37,8 @@ public final class Boots {
 
   /** For each of those, the highest other boot that this process has heard of. */
   private final Map<NodeId, Long> prior = new HashMap<>();
+
+  private boolean hasNews;
 
   public Boots(NodeId self, Log disk) {
     this.self = self;
@@ -83,6 +86,14 @@ public final class Boots {
     } else if (known != null && news.boot() == known.boot() && news.held() > known.held()) {
       latest.put(news.node(), news);
     }
+    hasNews |= !news.node().equals(self) && !Objects.equals(known, latest.get(news.node()));
+  }
+
+  /** Whether anything has been learned of a peer since the last call. */
+  public boolean takeNews() {
+    boolean had = hasNews;
+    hasNews = false;
+    return had;
   }
 
   public void hear(Origin speaker) {

@@ -108,7 +108,7 @@ final class Candidate implements RaftRole {
       askedAt = now;
       var request =
           new VoteRequest(
-              state.origin(), term, poll, last, state.sightings(), state.floors().proofs());
+              state.origin(), term, poll, last, now, state.sightings(), state.floors().proofs());
       for (Contact other : roster.otherVoters()) {
         if (!backers.containsKey(other.node())) {
           host.send(other.name(), request);

@@ -23,6 +23,7 @@ import io.tidemark.consensus.message.Message.LaterTerm;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Poll;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.consensus.message.Message.Stamped;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
 import io.tidemark.consensus.replication.CopySource;
@@ -133,10 +134,12 @@ public final class RaftRoles implements Transitions {
   public void voteForSuccessor(Origin successor) {
     long term = state.term() + 1;
     state.enter(term);
+    long now = clock.getAsLong();
     var _ =
         ballots.grant(
             new VoteRequest(
-                successor, term, Poll.HANDOVER, log.last(), List.of(), floors.proofs()));
+                successor, term, Poll.HANDOVER, log.last(), now, List.of(), floors.proofs()),
+            now);
   }
 
   private RaftRole unattachedAfter(long nanos) {
@@ -153,7 +156,7 @@ public final class RaftRoles implements Transitions {
     obeyFloors();
     health.update(state.durable().seqno(), log.last().seqno(), now);
     roster.advance(now);
-    ballots.advance();
+    ballots.advance(now);
     if (election != null && election.term() == state.term() && election.hasWon()) {
       current = election.win(now);
     }
@@ -219,6 +222,9 @@ public final class RaftRoles implements Transitions {
     }
     restartIfOutdated(now);
     if (floors.halts() && !belongsToRollCall(message)) {
+      return;
+    }
+    if (message instanceof Stamped stamped && state.isBehindClockOf(from, stamped.stamp(), now)) {
       return;
     }
     // The answer to its hello tells a superseded boot that it is one.
@@ -359,7 +365,7 @@ public final class RaftRoles implements Transitions {
       if (request.poll() != Poll.PRE_VOTE) {
         enter(request.term());
       }
-      if (ballots.grant(request) && current instanceof Unattached unattached) {
+      if (ballots.grant(request, now) && current instanceof Unattached unattached) {
         unattached.giveWay(now);
       }
     }
@@ -389,6 +395,7 @@ public final class RaftRoles implements Transitions {
       floors.saveSoon();
     }
     if (isThisBoot(report.toBoot())) {
+      state.compareClocks(report, now);
       roster.onReport(report, now);
       if (current instanceof RollCall rollCall) {
         rollCall.onReport(report);

@@ -10,6 +10,7 @@ import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.rejoin.Boots;
+import io.tidemark.consensus.rejoin.LostTime;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.consensus.rejoin.Roll;
 import io.tidemark.log.CleanStop;
@@ -18,6 +19,7 @@ import io.tidemark.log.Log;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
+import io.tidemark.log.WitnessState.PeerNote;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -33,6 +35,7 @@ public final class HardState {
   private final Host host;
   private final ReplicatedLog log;
   private final Boots boots;
+  private final LostTime lostTime;
   private final Floors floors;
   private final RandomGenerator random;
   private final long promiseNanos;
@@ -42,6 +45,7 @@ public final class HardState {
   private long promisedUntil = NEVER;
   private long closedToClientsAt;
   private boolean takesClients;
+  private boolean hasComparedClocks;
   private boolean confirmed;
   private Origin origin;
   private @Nullable RecoveryOrder recovery;
@@ -74,14 +78,27 @@ public final class HardState {
       log.commit(witness.committed().seqno());
     }
     floors = new Floors(settings.timing(), disk, log, host, now);
+    lostTime = new LostTime(settings.self(), settings.timing());
+    List<PeerNote> peers = witness == null ? List.of() : witness.peers();
+    peers.forEach(this::recall);
     witnessed =
-        new WitnessState(boot, ballotOf(disk.durableVote()), disk.durable(), log.committed());
+        new WitnessState(
+            boot, ballotOf(disk.durableVote()), disk.durable(), log.committed(), peers);
     if (confirmed) {
       // The last process may have synced more than it lived to tell the witness.
       host.witness(witnessed);
     }
     if (disk.last().term() > disk.vote().term()) {
       disk.saveVote(disk.vote().withBallot(disk.last().term(), settings.self().toString()));
+    }
+  }
+
+  private void recall(PeerNote note) {
+    for (Sighting known : boots.all()) {
+      if (known.boot() == note.boot()) {
+        boots.hear(new Sighting(known.node(), note.boot(), note.held()));
+        lostTime.recall(known.node(), note);
+      }
     }
   }
 
@@ -109,15 +126,27 @@ public final class HardState {
     return boots.all();
   }
 
+  /** Takes the clock in an answer to a hello of this boot. */
+  public void compareClocks(Report report, long now) {
+    lostTime.compare(report, now);
+    hasComparedClocks = true;
+  }
+
+  /** Whether a peer's clock shows time that this machine may have {@linkplain LostTime lost}. */
+  public boolean isBehindClockOf(Origin peer, long stamp, long now) {
+    return lostTime.isAhead(peer, stamp, now);
+  }
+
   /**
    * Goes on as a new boot, unconfirmed, if this member is known to have had a later one, or this
-   * boot to have held more than it does. Returns whether it did, so that the role must end.
+   * boot to have held more than it does, or this machine to have lost time. Returns whether it did,
+   * so that the role must end.
    */
   public boolean restartIfOutdated(long now) {
     Sighting known = boots.own().orElseThrow();
     boolean lacks = known.held() > log.last().seqno();
     if (known.boot() == boot && !lacks) {
-      return false;
+      return restartIfTimeWasLost(now);
     }
     if (lacks) {
       disk.saveVote(disk.vote().distrusted("its peers have seen it hold more than it does"));
@@ -128,6 +157,21 @@ public final class HardState {
               ? "is unconfirmed: it once held more, so this machine has been set back"
               : "is unconfirmed: its member has started since, from another disk");
     }
+    restart(now);
+    return true;
+  }
+
+  private boolean restartIfTimeWasLost(long now) {
+    if (!lostTime.isProved(log.membership(), now)) {
+      return false;
+    }
+    host.note(
+        "is unconfirmed: its peers' clocks have run on, so this machine was suspended or set back");
+    restart(now);
+    return true;
+  }
+
+  private void restart(long now) {
     confirmed = false;
     recovery = null;
     startedAt = now;
@@ -135,7 +179,6 @@ public final class HardState {
     origin = new Origin(settings.self(), boot, log.incarnation());
     witnessed = new WitnessState(boot, witnessed.vote(), witnessed.durable());
     boots.hear(origin);
-    return true;
   }
 
   public DiskState diskState() {
@@ -161,14 +204,28 @@ public final class HardState {
     // A restart loses what is not synced, so only a watermark within that is of use then.
     TxId committed =
         log.committed().seqno() <= durable.seqno() ? log.committed() : witnessed.committed();
-    if (!durable.equals(witnessed.durable())
+    boolean knowsMore = boots.takeNews() || hasComparedClocks;
+    hasComparedClocks = false;
+    if (knowsMore
+        || !durable.equals(witnessed.durable())
         || !vote.equals(witnessed.vote())
         || !committed.equals(witnessed.committed())) {
-      witnessed = new WitnessState(boot, vote, durable, committed);
+      witnessed =
+          new WitnessState(
+              boot, vote, durable, committed, knowsMore ? peerNotes() : witnessed.peers());
       if (confirmed) {
         host.witness(witnessed);
       }
     }
+  }
+
+  private List<PeerNote> peerNotes() {
+    return boots.all().stream()
+        .filter(
+            peer -> !peer.node().equals(settings.self()) && log.membership().isVoter(peer.node()))
+        .limit(WitnessState.MAX_PEERS)
+        .map(lostTime::noteOf)
+        .toList();
   }
 
   public TxId durable() {
@@ -232,7 +289,11 @@ public final class HardState {
     confirmed = false;
     host.witness(
         new WitnessState(
-            WitnessState.ENDED, witnessed.vote(), witnessed.durable(), witnessed.committed()));
+            WitnessState.ENDED,
+            witnessed.vote(),
+            witnessed.durable(),
+            witnessed.committed(),
+            List.of()));
     disk.saveVote(disk.vote().withCleanStop(new CleanStop(boot, log.last(), keepers)));
     host.note("may reboot: " + keepers + " can confirm it afterwards, if all of them are running");
   }

@@ -3,6 +3,7 @@ package io.tidemark.server.peer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Anchor;
@@ -59,12 +60,14 @@ public final class MessageCodec {
       case VoteRequest m ->
           out.setVoteRequest(
               Peer.VoteRequest.newBuilder()
+                  .setStamp(m.stamp())
                   .setTerm(m.term())
                   .setPoll(Peer.Poll.valueOf(m.poll().name()))
                   .setLast(encode(m.last())));
       case VoteGranted m ->
           out.setVoteGranted(
               Peer.VoteGranted.newBuilder()
+                  .setStamp(m.stamp())
                   .setToBoot(m.toBoot())
                   .setTerm(m.term())
                   .setPoll(Peer.Poll.valueOf(m.poll().name())));
@@ -133,6 +136,7 @@ public final class MessageCodec {
             natural(m.getTerm()),
             Poll.valueOf(m.getPoll().name()),
             decode(m.getLast()),
+            m.hasStamp() ? m.getStamp() : Timing.NEVER,
             sightings,
             proofs);
       }
@@ -143,6 +147,7 @@ public final class MessageCodec {
             m.getToBoot(),
             natural(m.getTerm()),
             Poll.valueOf(m.getPoll().name()),
+            m.hasStamp() ? m.getStamp() : Timing.NEVER,
             sightings,
             proofs);
       }

@@ -86,8 +86,8 @@ class MessageCodecTest {
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),
           new LaterTerm(FROM, 6),
-          new VoteRequest(FROM, 6, Poll.HANDOVER, ID, SEEN, PROOFS),
-          new VoteGranted(FROM, 12, 6, Poll.PRE_VOTE, SEEN, PROOFS),
+          new VoteRequest(FROM, 6, Poll.HANDOVER, ID, -7, SEEN, PROOFS),
+          new VoteGranted(FROM, 12, 6, Poll.PRE_VOTE, -7, SEEN, PROOFS),
           new Handover(FROM, 12, 5, true),
           new Hello(FROM, 77, SEEN, PROOFS),
           new Report(

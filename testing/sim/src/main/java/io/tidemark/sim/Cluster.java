@@ -45,6 +45,7 @@ final class Cluster {
           "leads",
           "resumes",
           "is unconfirmed: its member has started since",
+          "is unconfirmed: its peers' clocks have run on",
           "rolled back",
           "is confirmed by a roll call",
           "is confirmed by its boot entry",

@@ -37,7 +37,7 @@ final class Machine {
   }
 
   /** All that a machine has besides its process, as when it stands by or is in a snapshot. */
-  record Image(Folder folder, @Nullable WitnessState witness, long clockOffset) {}
+  record Image(Folder folder, @Nullable WitnessState witness, long clockOffset, long clock) {}
 
   private static final double MAX_DRIFT = 0.01;
 
@@ -384,7 +384,7 @@ final class Machine {
   }
 
   Image image() {
-    return new Image(folder.copy(), witness, clockOffset);
+    return new Image(folder.copy(), witness, clockOffset, clock());
   }
 
   /**
@@ -406,6 +406,16 @@ final class Machine {
     witness = image.witness();
     outdatedWitness = witness;
     clockOffset = image.clockOffset();
+  }
+
+  /** Goes back as a hypervisor resumes a snapshot: the clock runs on from where it stood then. */
+  void resume(Image snapshot) {
+    goBackTo(snapshot);
+    setClock(snapshot.clock());
+  }
+
+  void setClock(long reading) {
+    clockOffset += reading - clock();
   }
 
   void flipBit() {

@@ -103,7 +103,7 @@ final class StartFaults {
     Machine.Folder foreign = world.pick(cluster.allBut(List.of(victim))).folder().copy();
     run(200, 800);
     TxId held = rebootWithoutLogbook(victim);
-    victim.goBackTo(new Machine.Image(foreign, null, 0));
+    victim.goBackTo(new Machine.Image(foreign, null, 0, 0));
     victim.setStartFiles(UNREMARKABLE.withDamagedIdentity());
     startAndJudge(victim, held);
     world.tally().count("start on a foreign folder");
@@ -191,7 +191,7 @@ final class StartFaults {
     switch (world.random().nextInt(logbook.held().isAbsent() ? 3 : 4)) {
       case 0 -> lineage = "another";
       case 1 -> disks.put("stranger", "its-disk");
-      case 2 -> victim.goBackTo(new Machine.Image(old, null, 0));
+      case 2 -> victim.goBackTo(new Machine.Image(old, null, 0, 0));
       default -> victim.setLogbook(logbook);
     }
     victim.relabel(label.given(new FoundingOrder(lineage, victim.protocol(), disks, null)));
