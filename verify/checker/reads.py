@@ -8,6 +8,7 @@ from verify.checker.facts import COMMITTED, INVALID, PENDING, Facts, claims_comm
 from verify.checker.model import Model, Row
 from verify.checker.rows import rows_of
 from verify.checker.verdict import Promise, Verdict
+from verify.checker.writes import met_a_cancellation
 from verify.record import (
     AVAILABLE,
     HELD,
@@ -127,7 +128,8 @@ def _modelled_rows(op: Op) -> dict[Key, Row]:
 def _undone_puts(facts: Facts) -> dict[Key, dict[TxId, str]]:
     puts: dict[Key, dict[TxId, str]] = defaultdict(dict)
     for op in facts.of_kind["write"]:
-        if op.ask["op"] == "put" and (txid := shown(op)) and facts.fate(txid) == INVALID:
+        txid = shown(op) if op.ask["op"] == "put" else None
+        if txid and facts.fate(txid) == INVALID and not met_a_cancellation(op, facts):
             puts[PLAIN, op.ask["args"]["key"]][txid] = encode(op.ask["args"]["value"])
     return puts
 

@@ -138,7 +138,7 @@ def _refused(attempts: list[Op], values: set[str], facts: Facts, verdict: Verdic
     """A refused write that took effect would also put the replay out of step with every read."""
     if not any(op.refused for op in attempts):
         return
-    live = [op for op in attempts if not op.refused and not _met_a_cancellation(op, facts)]
+    live = [op for op in attempts if not op.refused and not met_a_cancellation(op, facts)]
     holds = not live or not all(map(_ran_nothing, live))
     if not live:
         arguments = attempts[0].ask["args"]
@@ -154,7 +154,7 @@ def _ran_nothing(op: Op) -> bool:
     return bool(op.reply.get("duplicate")) and not op.java
 
 
-def _met_a_cancellation(op: Op, facts: Facts) -> bool:
+def met_a_cancellation(op: Op, facts: Facts) -> bool:
     """One that was then undone is never called `cancelled`, and its sender may never hear its ID.
     A Pending reply gives it as the reason to decline, and an Invalid one has no result."""
     txid = shown(op)

@@ -177,6 +177,20 @@ class CheckerTest(unittest.TestCase):
         self.answer("speculative read", value("second", "1.6", "1.7", committed=False))
         self.assert_breaks(Promise.SPECULATIVE_READS)
 
+    def test_a_speculative_read_lacks_a_put_only_if_that_met_a_cancellation(self) -> None:
+        met = done("1.10", "Pending", "request_cancelled", duplicate=True)
+        self.assertFalse(self.misses_the_put(met, cancelled=True))
+        self.assertTrue(self.misses_the_put(met, cancelled=False))
+        self.assertTrue(self.misses_the_put(done("1.10", "Pending"), cancelled=True))
+
+    def misses_the_put(self, reply: Json, cancelled: bool) -> bool:
+        self.setUp()
+        if cancelled:
+            self.story.add("unheard", "cancel", "a", {"request_id": "outrun"}, {}, NO_REPLY)
+        self.story.add("outrun", "write", "a", put("outrun"), reply)
+        self.story["speculative read"].reply["as_of"] = "1.10"
+        return Promise.SPECULATIVE_READS in judge(NODES, list(self.story.values())).broken()
+
     def test_a_read_at_a_version_gets_another(self) -> None:
         self.story["past read"].reply["as_of"] = "1.3"
         self.assert_breaks(Promise.AT_AND_AFTER)

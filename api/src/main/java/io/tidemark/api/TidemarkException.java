@@ -82,9 +82,9 @@ public final class TidemarkException extends RuntimeException {
 
   /**
    * The version that the error is about: the oldest available for {@code TOO_OLD}, the Invalid one
-   * for {@code ROLLED_BACK}, the issued ID for {@code UNKNOWN}. For {@code UNAVAILABLE} it is one
-   * that a procedure waits for. If that can never arrive, the caller gets {@code ROLLED_BACK} or
-   * {@code LOST} instead.
+   * for {@code ROLLED_BACK}, for {@code UNKNOWN} an ID that commits only if the write has done what
+   * it asked. For {@code UNAVAILABLE} it is one that a procedure waits for. If that can never
+   * arrive, the caller gets {@code ROLLED_BACK} or {@code LOST} instead.
    */
   public Optional<TxId> version() {
     return Optional.ofNullable(version);

@@ -77,6 +77,11 @@ abstract class WriteOperation<T> extends Operation<T> {
         error.code() == ErrorCode.UNKNOWN ? error.version().orElse(null) : null);
   }
 
+  /** It names no ID, since that of one attempt does not tell what becomes of the request. */
+  private static TidemarkException stillPending() {
+    return new TidemarkException(ErrorCode.UNKNOWN, "an attempt is still Pending");
+  }
+
   /** Ends with a Committed outcome. An attempt that became Invalid is sent again. */
   static final class UntilCommitted extends WriteOperation<Outcome> {
     UntilCommitted(Write write, Dispatcher dispatcher) {
@@ -92,9 +97,7 @@ abstract class WriteOperation<T> extends Operation<T> {
           yield outcome;
         }
         case INVALID -> throw TidemarkException.unavailable(outcome.id() + " became Invalid");
-        case PENDING ->
-            throw TidemarkException.about(
-                ErrorCode.UNKNOWN, outcome.id(), outcome.id() + " is still Pending");
+        case PENDING -> throw stillPending();
       };
     }
   }
@@ -122,8 +125,7 @@ abstract class WriteOperation<T> extends Operation<T> {
         return new TxHandle(outcome, CompletableFuture.completedFuture(status), dispatcher);
       }
       if (isInDoubt()) {
-        throw TidemarkException.about(
-            ErrorCode.UNKNOWN, outcome.id(), outcome.id() + " is still Pending");
+        throw stillPending();
       }
       dispatcher.ownWrites().pending(outcome.id());
       Watch watch = new Watch(outcome.id(), dispatcher);

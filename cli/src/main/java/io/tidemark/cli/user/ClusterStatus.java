@@ -257,6 +257,11 @@ record ClusterStatus(
   }
 
   static String note(Node node) {
+    String trouble = trouble(node);
+    return node.voter() ? trouble : trouble.isEmpty() ? "non-voter" : "non-voter; " + trouble;
+  }
+
+  private static String trouble(Node node) {
     if (node.limitedBy() != null) {
       return node.limitedBy();
     }
@@ -269,7 +274,7 @@ record ClusterStatus(
     if (!node.unreached().isEmpty()) {
       return "it cannot reach " + String.join(", ", node.unreached());
     }
-    return node.role() == null ? "no answer" : node.voter() ? "" : "non-voter";
+    return node.role() == null ? "no answer" : "";
   }
 
   private String volumes() {

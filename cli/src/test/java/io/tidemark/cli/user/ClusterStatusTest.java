@@ -78,6 +78,16 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aNonVoterIsCalledOneWhateverElseAilsIt() {
+    NodeStatus.Builder leader = node("a", NEW, OLD, RIGHT).toBuilder().setRole("leader");
+    leader.addReplicasBuilder().setName("b").setNonVoter(true).setReachable(false);
+    NodeStatus other = node("b", NEW, OLD, RIGHT).toBuilder().setRole("follower").build();
+
+    assertThat(text(leader.build(), other))
+        .containsPattern("b .* non-voter; the leader cannot reach it");
+  }
+
+  @Test
   void itNamesTheNodeWhoseKeyIsNotTheFolders() {
     assertThat(text(node("a", NEW, OLD, RIGHT), node("b", NEW, OLD, "wrong")))
         .contains("the key of b is not certs/archive.key");

@@ -23,6 +23,11 @@ final class Replies {
           "a leader did not answer, and the write may still take effect;"
               + " send it again with the same request ID");
 
+  private static final TidemarkException UNFOLLOWED =
+      new TidemarkException(
+          ErrorCode.UNKNOWN,
+          "this node cannot follow the write; send it to another with the same request ID");
+
   private final LeaderContact contact;
   private final WriteQueue writeQueue;
   private final Waiters forVisible = new Waiters();
@@ -53,7 +58,9 @@ final class Replies {
       case Outcome.Applied applied -> {
         writeQueue.answered(write);
         writeQueue.holdResult(write, applied.result().body().length());
-        write.write.issued(applied.id());
+        if (applied.isToldByStatus()) {
+          write.write.issued(applied.id());
+        }
         add(new Waiter(write, applied, term, applied.id().seqno() <= committedSeqno));
       }
     }
@@ -79,7 +86,7 @@ final class Replies {
     forLeadersWord.answer(contact.replicaStatus(), contact.nowNanos());
   }
 
-  /** Tells its ID, as unknown, to each writer who has been told nothing yet. */
+  /** Tells each writer who has been told nothing yet that the outcome is unknown. */
   void giveUpOnUntold() {
     // Those that were told Pending stay, and may be many, so they are not searched again and again.
     if (addedSinceGivingUp) {
@@ -186,7 +193,11 @@ final class Replies {
     private boolean giveUp() {
       writeQueue.end(write);
       String message = "the write is " + id() + ", but this node cannot follow it; ask another";
-      tell(write).unknown(TidemarkException.about(ErrorCode.UNKNOWN, id(), message));
+      tell(write)
+          .unknown(
+              outcome.isToldByStatus()
+                  ? TidemarkException.about(ErrorCode.UNKNOWN, id(), message)
+                  : UNFOLLOWED);
       return true;
     }
   }

@@ -61,7 +61,7 @@ public interface Write {
   /** The write has left its identity's queue, which so has room for another. */
   default void started() {}
 
-  /** The write has this ID, which is not yet an answer. */
+  /** The write has this ID, whose final status will be its whole answer. Other IDs are not told. */
   default void issued(TxId id) {}
 
   /** The transaction was Pending at some moment after the write was submitted. */

@@ -11,7 +11,16 @@ public sealed interface Outcome {
    *
    * @param duplicate whether an earlier attempt, perhaps in an earlier term, made the transaction
    */
-  record Applied(TxId id, Result result, boolean duplicate) implements Outcome {}
+  record Applied(TxId id, Result result, boolean duplicate) implements Outcome {
+    /**
+     * Whether a Committed ID means that the request did what it asked. A decline commits too, and a
+     * duplicate's ID may be that of a cancellation, or of the write that a cancel came too late
+     * for.
+     */
+    public boolean isToldByStatus() {
+      return !duplicate && result instanceof Result.Returned;
+    }
+  }
 
   /** This attempt has no effect, ever. A conflict is a refusal whose message names the key. */
   record Refused(TidemarkException error) implements Outcome {}

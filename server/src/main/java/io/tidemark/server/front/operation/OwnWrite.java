@@ -1,5 +1,6 @@
 package io.tidemark.server.front.operation;
 
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -34,6 +35,12 @@ record OwnWrite(Request request, CompletableFuture<TxId> committed) implements W
     } else {
       refused(TidemarkException.unavailable("the leader changed and undid this; ask again"));
     }
+  }
+
+  /** Leaves out the ID, by which a revocation's caller knows that only the archive lacks it. */
+  @Override
+  public void unknown(TidemarkException reason) {
+    refused(new TidemarkException(ErrorCode.UNKNOWN, "this may or may not take effect; repeat it"));
   }
 
   @Override
