@@ -47,6 +47,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -90,8 +91,10 @@ final class OpenState implements AutoCloseable {
       EngineOptions options,
       InstantSource clock,
       LongSupplier pinned,
+      Consumer<TxId> beforeFlush,
       LongSupplier freeBytes,
       Set<Shortcut> shortcuts) {
+    database.checkNewFiles();
     StateHeader head = StateHeader.read(database.live());
     long lastFlush = StagedFiles.recover(database);
     long bufferBytes = Tuning.writeBufferBytes(options.memoryBytes());
@@ -133,7 +136,17 @@ final class OpenState implements AutoCloseable {
             upkeep::noteCrowded,
             shortcuts);
     flusher =
-        new Flusher(database, lastFlush, states, segments, record, this::head, clock, bufferBytes);
+        new Flusher(
+            database,
+            lastFlush,
+            states,
+            segments,
+            record,
+            this::head,
+            beforeFlush,
+            clock,
+            bufferBytes);
+    seeOldestHorizon();
     seeHorizon();
     undated.start(head.position().seqno());
     survey.start();
@@ -274,6 +287,7 @@ final class OpenState implements AutoCloseable {
   }
 
   void maintain() {
+    upkeep.checkNewFiles();
     flusher.dropExpiredFiles();
     reclaim();
     flusher.advance();
@@ -316,6 +330,8 @@ final class OpenState implements AutoCloseable {
   public void close() {
     try {
       flusher.flush();
+      database.endCompactions();
+      database.finishChecks();
     } catch (EngineException e) {
       // The next start is at the last flush, as after a crash.
     } finally {
@@ -330,6 +346,15 @@ final class OpenState implements AutoCloseable {
       database.close();
       hot.close();
       large.close();
+    }
+  }
+
+  /** Or a node that restarts more often than its history lasts would never act on any horizon. */
+  private void seeOldestHorizon() {
+    try (View oldest = view(oldest())) {
+      expiry.see(oldest().seqno(), Horizon.read(oldest::get));
+    } catch (EngineException _) {
+      // The database has noted any damage to its history, and the newest horizon covers this one.
     }
   }
 

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -43,6 +44,7 @@ public final class RocksEngine implements Engine {
   private final LongSupplier freeBytes;
   private final Set<Shortcut> shortcuts;
   private volatile LongSupplier oldestPinned = () -> Long.MAX_VALUE;
+  private volatile Consumer<TxId> beforeFlush = _ -> {};
   private final PinnedStates pinnedStates;
   private volatile OpenState state;
   private boolean closed;
@@ -60,7 +62,7 @@ public final class RocksEngine implements Engine {
     this.freeBytes = freeBytes;
     this.pinnedStates =
         new PinnedStates(
-            folder.pinned(), kept -> openState(kept, EngineOptions.LEAST_MEMORY_BYTES));
+            folder.pinned(), kept -> openState(kept, EngineOptions.LEAST_MEMORY_BYTES, _ -> {}));
     this.state = openState();
     try {
       if (folder.isReplaceable()) {
@@ -149,6 +151,11 @@ public final class RocksEngine implements Engine {
     state.noteDamage(found);
   }
 
+  /** Has the flushing thread show each position before a start could find the state there. */
+  public void beforeEachFlush(Consumer<TxId> listener) {
+    beforeFlush = listener;
+  }
+
   /** Whether any version is pinned. */
   public boolean hasPins() {
     return oldestPinned.getAsLong() < Long.MAX_VALUE;
@@ -211,6 +218,7 @@ public final class RocksEngine implements Engine {
     var _ = flush();
     state.database().write(new StateHeader(position, position, state.head().hasRecordFiles())::put);
     state.database().flush();
+    state.database().checkNewFiles();
     // The caches and the read state know only the position that they were opened at.
     closed = true;
     state.close();
@@ -289,6 +297,7 @@ public final class RocksEngine implements Engine {
         .betweenFlushes(
             () -> {
               open.database().checkpoint(target);
+              open.database().checkNewFiles();
               copies.add(open.record().linkInto(target));
             });
     copies.forEach(Runnable::run);
@@ -375,17 +384,18 @@ public final class RocksEngine implements Engine {
 
   private OpenState openState() {
     Path path = folder.prepare();
-    OpenState opened = openState(path, options.memoryBytes());
+    Consumer<TxId> announce = position -> beforeFlush.accept(position);
+    OpenState opened = openState(path, options.memoryBytes(), announce);
     if (!opened.lacksForgottenPayments()) {
       return opened;
     }
     try (opened) {
       ForgottenPayments.recall(opened);
     }
-    return openState(path, options.memoryBytes());
+    return openState(path, options.memoryBytes(), announce);
   }
 
-  private OpenState openState(Path path, long memoryBytes) {
+  private OpenState openState(Path path, long memoryBytes, Consumer<TxId> announce) {
     Database database = GuardedOpening.open(path, () -> new Database(path, memoryBytes));
     try {
       return new OpenState(
@@ -393,6 +403,7 @@ public final class RocksEngine implements Engine {
           options.withMemoryBytes(memoryBytes),
           clock,
           () -> oldestPinned.getAsLong(),
+          announce,
           freeBytes,
           shortcuts);
     } catch (RuntimeException e) {

@@ -12,7 +12,6 @@ import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.Horizon;
@@ -526,9 +525,6 @@ class RecordFilesTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A node that restarts more often than its history lasts keeps its retired files",
-      failsWith = "the first retired file")
   void aRetiredFileGoesThoughTheNodeOftenRestarts(@TempDir Path data) {
     assertFirstFileGoes(data, Rig::restart);
   }

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.client.Write;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.store.engine.rocks.RocksEngine;
@@ -17,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,23 +31,7 @@ class BadFilesIT {
   @CsvSource({".sst, false", ".blob, false", ".sst, true"})
   void aLoneNodeKeepsNoFileThatWasStoredWrongly(String kind, boolean ofACompaction)
       throws IOException {
-    assertSoundAfterABadWrite(kind, ofACompaction);
-  }
 
-  @Test
-  @KnownIssue(
-      value = "A compaction deletes the large values that it has moved before they are read back",
-      failsWith = "what follows the bad write")
-  void largeValuesOutliveABadWriteOfACompaction() throws IOException {
-    try {
-      assertSoundAfterABadWrite(".blob", true);
-    } catch (Await.Timeout timeout) {
-      // The test cannot make a compaction move values. If none does, the bug has not shown.
-      assertThat(timeout).hasMessageEndingWith("for a bad write");
-    }
-  }
-
-  private void assertSoundAfterABadWrite(String kind, boolean ofACompaction) throws IOException {
     try (var cluster = start(1);
         var notes = Notes.in(cluster)) {
       String node = cluster.file().names().getFirst();

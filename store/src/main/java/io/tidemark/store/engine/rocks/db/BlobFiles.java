@@ -31,6 +31,10 @@ public final class BlobFiles {
 
   private BlobFiles() {}
 
+  static boolean isOne(String name) {
+    return name.endsWith(".blob");
+  }
+
   static void verify(Path file) {
     try {
       verifyFile(file);

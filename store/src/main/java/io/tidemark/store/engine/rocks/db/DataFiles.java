@@ -54,10 +54,16 @@ public final class DataFiles {
   /** The name of each file in use, with the checksum that it was written with. */
   public static Map<String, OptionalInt> recorded(
       RocksDB rocks, Collection<ColumnFamilyHandle> columns) throws RocksDBException {
-    Map<String, OptionalInt> files = new TreeMap<>();
+    Map<String, OptionalInt> files = recordedBlobs(rocks, columns);
     for (LiveFileMetaData file : rocks.getLiveFilesMetaData()) {
       files.put(nameOf(file), decode(file.fileChecksum()));
     }
+    return files;
+  }
+
+  static Map<String, OptionalInt> recordedBlobs(
+      RocksDB rocks, Collection<ColumnFamilyHandle> columns) throws RocksDBException {
+    Map<String, OptionalInt> files = new TreeMap<>();
     for (ColumnFamilyHandle column : columns) {
       if (rocks.getLongProperty(column, "rocksdb.num-blob-files") > 0) {
         for (var blob = BLOB_FILE.matcher(rocks.getProperty(column, "rocksdb.sstables"));
@@ -72,7 +78,11 @@ public final class DataFiles {
   }
 
   public static String nameOf(SstFileMetaData file) {
-    return file.fileName().substring(file.fileName().lastIndexOf('/') + 1);
+    return nameOf(file.fileName());
+  }
+
+  static String nameOf(String path) {
+    return path.substring(path.lastIndexOf('/') + 1);
   }
 
   /**
@@ -154,7 +164,7 @@ public final class DataFiles {
   }
 
   private static void checkBlocks(Path file) {
-    if (file.toString().endsWith(".blob")) {
+    if (BlobFiles.isOne(file.toString())) {
       BlobFiles.verify(file);
       return;
     }

@@ -68,6 +68,7 @@ public final class Database implements AutoCloseable {
   private final Set<RecordReader> readings = ConcurrentHashMap.newKeySet();
   private final StampedLock gate = new StampedLock();
   private final RecordReader live;
+  private final CheckedFiles checked;
   private final AtomicReference<@Nullable EngineException> damage = new AtomicReference<>();
   private volatile boolean compacts = true;
   private boolean closed;
@@ -110,6 +111,7 @@ public final class Database implements AutoCloseable {
       columns.put(column, handle.next());
     }
     live = track(new ReadOptions());
+    checked = new CheckedFiles(folder, rocks, columns.values());
     OPEN.add(this);
   }
 
@@ -126,12 +128,32 @@ public final class Database implements AutoCloseable {
         if (DataFiles.isInUnusedTable(failure, rocks)) {
           throw DataFiles.badlyStored(failure);
         }
+        requireSoundNewFiles(failure);
         noteDamage(failure);
       }
       throw failure;
     } finally {
       gate.unlockRead(stamp);
     }
+  }
+
+  /** Damage in a file that a start would do without is no damage to the state. */
+  private void requireSoundNewFiles(EngineException failure) {
+    try {
+      checked.requireSound();
+    } catch (RocksDBException e) {
+      failure.addSuppressed(e);
+    }
+  }
+
+  /** Reads back the new files of values, as {@link CheckedFiles} describes. Any thread may. */
+  public void checkNewFiles() {
+    run(_ -> checked.advance());
+  }
+
+  /** The same for the last time, once all is flushed and compactions have ended. */
+  public void finishChecks() {
+    run(_ -> checked.finish());
   }
 
   /** Damage that some call has met. */
@@ -300,6 +322,7 @@ public final class Database implements AutoCloseable {
         OPEN.remove(this);
         readings.forEach(reading -> reading.free(rocks));
         readings.clear();
+        checked.release();
         rocks.close();
         batch.close();
         unlogged.close();

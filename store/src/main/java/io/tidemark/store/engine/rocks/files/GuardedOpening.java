@@ -1,14 +1,17 @@
 package io.tidemark.store.engine.rocks.files;
 
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.db.CheckedList;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +21,17 @@ import org.jspecify.annotations.Nullable;
  * of files for a torn write, opens an earlier list, and deletes the files that this lacks. So they
  * have second links until what it has opened has been compared with the {@link ReachFile}.
  *
+ * <p>After a crash or a badly stored file, the newest list may have files of values that were not
+ * read back. The {@link CheckedList} is then opened in its place, and the log supplies the rest.
+ *
  * <p>The links count only while {@code CURRENT} is among them. Their folder is named after the
  * reach, so that it is not believed once an earlier release has gone on without it.
  */
 public final class GuardedOpening {
+  private interface Opener {
+    Database open() throws IOException;
+  }
+
   private static final String PREFIX = "opening-";
   private static final String CURRENT = "CURRENT";
   private static final Pattern LISTED = Pattern.compile("\\d+\\.(sst|blob)|MANIFEST-\\d+");
@@ -46,8 +56,13 @@ public final class GuardedOpening {
     var guard = new GuardedOpening(folder, reached);
     try {
       guard.takeBack();
+      Predicate<Database> isRecent =
+          opened -> opened.call(db -> db.getLatestSequenceNumber()) >= reached.sequence();
       for (int tries = 0; tries < TRIES; tries++) {
-        Database database = guard.tryOpen(opener, reached.sequence());
+        Database database = guard.tryChecked(opener, isRecent);
+        if (database == null) {
+          database = guard.tryOpen(opener::get, isRecent);
+        }
         if (database != null) {
           return database;
         }
@@ -59,14 +74,48 @@ public final class GuardedOpening {
         EngineException.Kind.DAMAGED, "the list of files in " + folder + " ends too early", null);
   }
 
-  private @Nullable Database tryOpen(Supplier<Database> opener, long sequence) throws IOException {
+  /** Null if there is no checked list, or if it is of no use, as when a release has ignored it. */
+  private @Nullable Database tryChecked(Supplier<Database> opener, Predicate<Database> isRecent)
+      throws IOException {
+    CheckedList checked = CheckedList.in(folder).orElse(null);
+    if (checked == null) {
+      return null;
+    }
+    Predicate<Database> isChecked = isRecent.and(checked::vouchesFor);
+    Database newest = tryOpen(opener::get, isChecked);
+    if (newest != null) {
+      return newest;
+    }
+    try {
+      return tryOpen(
+          () -> {
+            checked.reinstate(folder);
+            return opener.get();
+          },
+          isChecked.and(this::hasItsFiles));
+    } catch (NoSuchFileException _) {
+      return null;
+    } catch (EngineException e) {
+      if (e.kind() != EngineException.Kind.DAMAGED || EngineFailures.mayPass(e)) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  private boolean hasItsFiles(Database database) {
+    return database.files().keySet().stream().map(folder::resolve).noneMatch(Files::notExists);
+  }
+
+  private @Nullable Database tryOpen(Opener opener, Predicate<Database> isRight)
+      throws IOException {
     linkAll(folder, Files.createDirectory(links));
     StateFolder.sync(folder);
     Database database = null;
     boolean stands = false;
     try {
-      database = opener.get();
-      if (database.call(db -> db.getLatestSequenceNumber()) >= sequence) {
+      database = opener.open();
+      if (isRight.test(database)) {
         dropLinks();
         stands = true;
       }

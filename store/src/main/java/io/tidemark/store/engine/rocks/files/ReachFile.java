@@ -1,16 +1,14 @@
 package io.tidemark.store.engine.rocks.files;
 
-import com.google.common.hash.Hashing;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.DamagedState.Reach;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
+import io.tidemark.store.engine.rocks.db.SmallRecord;
 import io.tidemark.store.engine.rocks.db.StateHeader;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.rocksdb.LiveFileMetaData;
@@ -35,6 +33,8 @@ public record ReachFile(Reach reach, long sequence) {
                     .mapToLong(LiveFileMetaData::largestSeqno)
                     .max()
                     .orElse(0));
+    // So a start that goes back to the checked files does not fall short of this count.
+    database.checkNewFiles();
     var settled = new ReachFile(new Reach(position, position), sequence);
     settled.write(database.folder());
     return settled;
@@ -50,12 +50,14 @@ public record ReachFile(Reach reach, long sequence) {
     Path file = folder.resolve(NAME);
     ByteBuffer in;
     try {
-      in = ByteBuffer.wrap(Files.readAllBytes(file));
+      in =
+          SmallRecord.read(file, BODY_BYTES)
+              .orElseThrow(
+                  () ->
+                      new EngineException(
+                          EngineException.Kind.DAMAGED, file + " is damaged", null));
     } catch (IOException e) {
       throw EngineFailures.ofReading(e, file);
-    }
-    if (in.limit() != BODY_BYTES + Integer.BYTES || in.getInt(BODY_BYTES) != checksum(in)) {
-      throw new EngineException(EngineException.Kind.DAMAGED, file + " is damaged", null);
     }
     var least = new TxId(in.getLong(), in.getLong());
     var most = new TxId(in.getLong(), in.getLong());
@@ -95,18 +97,13 @@ public record ReachFile(Reach reach, long sequence) {
   }
 
   private void write(Path folder) {
-    var out = ByteBuffer.allocate(BODY_BYTES + Integer.BYTES);
-    out.putLong(reach.least().term()).putLong(reach.least().seqno());
-    out.putLong(reach.most().term()).putLong(reach.most().seqno()).putLong(sequence);
-    out.putInt(checksum(out));
-    try (var file = new RandomAccessFile(folder.resolve(NAME).toFile(), "rwd")) {
-      file.write(out.array());
+    TxId least = reach.least();
+    TxId most = reach.most();
+    try {
+      SmallRecord.write(
+          folder.resolve(NAME), least.term(), least.seqno(), most.term(), most.seqno(), sequence);
     } catch (IOException e) {
       throw EngineFailures.of(e, folder);
     }
-  }
-
-  private static int checksum(ByteBuffer content) {
-    return Hashing.crc32c().hashBytes(content.slice(0, BODY_BYTES)).asInt();
   }
 }

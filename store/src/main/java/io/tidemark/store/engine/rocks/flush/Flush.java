@@ -91,7 +91,7 @@ final class Flush {
     pace.hurry();
   }
 
-  void run(ExecutorService helper, NewValueFiles values) {
+  void run(ExecutorService helper) {
     if (files == null) {
       DataFiles.writeUntilSound(() -> stage(helper));
     }
@@ -101,9 +101,10 @@ final class Flush {
       written = true;
     }
     database.flush();
-    values.mend();
-    staged.deleteOthers(database.folder());
     staged.ingest(database);
+    // Until this check, a start may go back to the flush before, and needs that one's files.
+    database.checkNewFiles();
+    staged.deleteOthers(database.folder());
     record.flushed();
     if (grownSegment != null) {
       segments.flushed(grownSegment);

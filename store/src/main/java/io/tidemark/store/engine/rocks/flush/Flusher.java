@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +41,7 @@ public final class Flusher implements AutoCloseable {
   private final Supplier<StateHeader> written;
   private final InstantSource clock;
   private final BufferPool buffers;
-  private final NewValueFiles values;
+  private final Consumer<TxId> beforeFlush;
 
   private WriteBuffer open;
   private @Nullable Running running;
@@ -68,6 +69,7 @@ public final class Flusher implements AutoCloseable {
       RecordSegments segments,
       RecordWriter record,
       Supplier<StateHeader> written,
+      Consumer<TxId> beforeFlush,
       InstantSource clock,
       long bufferBytes) {
     this.database = database;
@@ -78,7 +80,7 @@ public final class Flusher implements AutoCloseable {
     this.written = written;
     this.clock = clock;
     this.buffers = new BufferPool(bufferBytes);
-    this.values = new NewValueFiles(database);
+    this.beforeFlush = beforeFlush;
     this.durable = written.get();
     this.reached = ReachFile.settle(database, durable.position());
     this.open = buffers.take(0, this::freeLater);
@@ -194,7 +196,8 @@ public final class Flusher implements AutoCloseable {
     if (!flush.isDone()) {
       unfinished = flush;
       reached.extend(database.folder(), flush.head().position());
-      flush.run(helper, values);
+      beforeFlush.accept(flush.head().position());
+      flush.run(helper);
       reached = ReachFile.settle(database, flush.head().position());
       unfinished = null;
       states.flushed(flush.buffer(), flush.head().position(), flush.mergedRun());

@@ -6,6 +6,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import java.time.Duration;
@@ -49,6 +50,7 @@ public final class Upkeep implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(50);
 
   private final ExecutorService thread = EngineThreads.yielding("upkeep-");
+  private final ExecutorService checker = EngineThreads.yielding("check-files-");
   private final Database database;
   private final LongSupplier freeBytes;
   private final Rush rush;
@@ -59,6 +61,7 @@ public final class Upkeep implements AutoCloseable {
   private final Map<Bytes, Crowded> crowded = new ConcurrentHashMap<>();
 
   private Future<?> round = CompletableFuture.completedFuture(true);
+  private Future<?> check = CompletableFuture.completedFuture(true);
   private long restUntilNanos = System.nanoTime();
   private volatile boolean holdingWrites;
   private volatile boolean closed;
@@ -99,6 +102,25 @@ public final class Upkeep implements AutoCloseable {
     rush.count(bytes);
   }
 
+  /**
+   * Drain thread: begins a check of what compactions have written, which frees the space of what
+   * they have replaced. Throws if the last one found a file that was stored wrongly.
+   */
+  public void checkNewFiles() {
+    if (check.isDone()) {
+      Future<?> last = check;
+      check = checker.submit(database::checkNewFiles);
+      try {
+        EngineThreads.await(last);
+      } catch (EngineException e) {
+        // The next flush meets any other failure of the disk.
+        if (DataFiles.isBadlyStored(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
   /** Drain thread: begins a round of chores, unless one is running. */
   public void advance() {
     rush.review();
@@ -119,6 +141,7 @@ public final class Upkeep implements AutoCloseable {
                     > 0) {
                   Uninterruptibles.sleepUninterruptibly(POLL);
                 }
+                database.checkNewFiles();
               } while (merge() || reclaim());
             }));
   }
@@ -143,6 +166,7 @@ public final class Upkeep implements AutoCloseable {
         }
         // RocksDB refuses every write once a compaction has failed for good, and so says why.
         database.requireWritable();
+        checkNewFiles();
         Uninterruptibles.sleepUninterruptibly(POLL);
         mergers.values().forEach(Merger::review);
       }
@@ -166,6 +190,7 @@ public final class Upkeep implements AutoCloseable {
     closed = true;
     database.endCompactions();
     thread.close();
+    checker.close();
   }
 
   private @Nullable ColumnFiles mostBehind() {
@@ -187,6 +212,7 @@ public final class Upkeep implements AutoCloseable {
     try {
       while (!closed && merge()) {
         // Merges keep the number of files down, so they never rest.
+        database.checkNewFiles();
       }
       long startNanos = System.nanoTime();
       if (!closed && startNanos - restUntilNanos >= 0 && reclaim()) {
