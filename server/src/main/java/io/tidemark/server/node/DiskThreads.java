@@ -1,13 +1,16 @@
 package io.tidemark.server.node;
 
 import io.tidemark.log.Log;
+import io.tidemark.log.LogPosition;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.status.WriteStage;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Scheduler;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -71,6 +74,7 @@ final class DiskThreads implements AutoCloseable {
     core.beforeStep(() -> wakeWriter(isSyncUrgent));
     core.afterStep(() -> wakeWriter(isSyncUrgent));
     logWriter.execute(Scheduler::takeShortTurns);
+    storage.saveBeforeEachFlush(this::positionInMemory);
     logWriter.start();
     logTrimmer.start();
     logFiller.start();
@@ -129,6 +133,13 @@ final class DiskThreads implements AutoCloseable {
     long wantedAfter = Math.min(followersNeedAfter, transfersNeedAfter.getAsLong());
     storage.log().writer().maintain(flushed, wantedAfter, archiveNeedsAfter.getAsLong());
     return UPKEEP_NANOS;
+  }
+
+  /** A core that has ended gives no answer. */
+  private Optional<LogPosition> positionInMemory(long seqno) {
+    return core.ask(_ -> storage.log().log().positionAt(seqno))
+        .completeOnTimeout(Optional.empty(), UPKEEP_NANOS, TimeUnit.NANOSECONDS)
+        .join();
   }
 
   private void noteFollowersNeeds(Replica replica) {

@@ -31,6 +31,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -97,7 +99,10 @@ record Storage(
       Logbook logbook = Logbooks.here().open(config);
       var birthMark = new BirthMark(folder.logPath());
       var state =
-          new StateFacts(engine.position(), flushed.read(), InstalledPosition.read(folder.path()));
+          new StateFacts(
+              engine.position(),
+              flushed.read(engine.position()),
+              InstalledPosition.read(folder.path()));
       var machine =
           new MachineFacts(
               config.memberNames(),
@@ -124,18 +129,21 @@ record Storage(
       if (decision instanceof StartDecision.Found(var order)) {
         founding.spend(order);
       }
-      return new Storage(
-          folder,
-          engine,
-          log,
-          flushed,
-          witness,
-          logbook,
-          founding,
-          clock,
-          hasState,
-          machine.hasRun(),
-          decision);
+      var storage =
+          new Storage(
+              folder,
+              engine,
+              log,
+              flushed,
+              witness,
+              logbook,
+              founding,
+              clock,
+              hasState,
+              machine.hasRun(),
+              decision);
+      storage.saveBeforeEachFlush(_ -> Optional.empty());
+      return storage;
     } catch (RuntimeException e) {
       if (log != null) {
         log.close();
@@ -157,6 +165,12 @@ record Storage(
 
   static Path standInPath(DataFolder folder) {
     return folder.path().resolve("stand-in");
+  }
+
+  /** {@code inMemory} gives the log's recent positions, for when its files are damaged. */
+  void saveBeforeEachFlush(LongFunction<Optional<LogPosition>> inMemory) {
+    engine.beforeEachFlush(
+        coming -> flushedPosition.prepare(engine.flushed(), coming, positionsWith(inMemory)));
   }
 
   /** Call it soon after each flush. */
@@ -198,16 +212,19 @@ record Storage(
   @Override
   public void close() {
     log.close();
+    // No other thread uses the entries in memory any more.
+    saveBeforeEachFlush(log.log()::positionAt);
     engine.close();
-    flushedPosition.save(engine.flushed(), this::positionInClosedLog);
+    flushedPosition.save(engine.flushed(), positionsWith(log.log()::positionAt));
   }
 
-  /** No other thread uses the entries in memory any more, and they outlast a file that is gone. */
-  private LogPosition positionInClosedLog(long seqno) {
-    try {
-      return log.reader().positionAt(seqno);
-    } catch (DamagedLogException e) {
-      return log.log().positionAt(seqno).orElseThrow(() -> e);
-    }
+  private LongFunction<LogPosition> positionsWith(LongFunction<Optional<LogPosition>> inMemory) {
+    return seqno -> {
+      try {
+        return log.reader().positionAt(seqno);
+      } catch (DamagedLogException e) {
+        return inMemory.apply(seqno).orElseThrow(() -> e);
+      }
+    };
   }
 }

@@ -14,6 +14,7 @@ import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.NodeProcess;
+import io.tidemark.store.engine.rocks.files.ReachFile;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.PinRequest;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,14 +159,37 @@ class DamagedStateIT {
 
   @Test
   void aSoundStateOutlivesItsLogAndServesOnceAnOperatorHasAcceptedTheRisk() throws IOException {
+    assertStateOutlivesItsLog(
+        (notes, node) -> {
+          notes.write(1);
+          Await.until("a flush", Notes.PATIENCE, () -> !files(notes, node, ".blob").isEmpty());
+          notes.cluster().process(node).stop();
+        });
+  }
+
+  @Test
+  void soDoesOneWhoseNodeCrashedJustAfterAFlush() throws IOException {
+    assertStateOutlivesItsLog(
+        (notes, node) -> {
+          long seqno = notes.client().write(Notes.put(0)).id().seqno();
+          Path state = notes.data(node, "engine/db");
+          Await.until(
+              "a flush",
+              Notes.PATIENCE,
+              () -> ReachFile.read(state).reach().least().seqno() >= seqno);
+          notes.cluster().process(node).kill();
+          // The kill may have come too late to keep the node from writing this.
+          var _ = notes.data(node, "flushed").toFile().delete();
+        });
+  }
+
+  private void assertStateOutlivesItsLog(BiConsumer<Notes, String> writeAndEnd) throws IOException {
     try (var cluster =
             LocalCluster.options().voters(1).small().folder(folder.resolve("c")).start();
         var notes = Notes.in(cluster)) {
       var shell = new Shell(folder);
       String node = cluster.file().names().getFirst();
-      notes.write(1);
-      Await.until("a flush", Notes.PATIENCE, () -> !files(notes, node, ".blob").isEmpty());
-      cluster.process(node).stop();
+      writeAndEnd.accept(notes, node);
       LocalCluster.delete(notes.data(node, "log"));
       LocalCluster.delete(notes.data(node, "unflushed"));
       cluster.start(List.of(node));
