@@ -92,7 +92,12 @@ public record Archive(
 
   /** The same archive, where reading an object also replaces a bad copy of it. */
   Archive mending(BooleanSupplier mayWrite, Consumer<IOException> onDamage) {
-    return new Archive(store.mending(mayWrite, onDamage), key, cluster, incarnation, chunks);
+    return new Archive(
+        store.mending(mayWrite, new GivenUp(this)::covers, onDamage),
+        key,
+        cluster,
+        incarnation,
+        chunks);
   }
 
   /** The same archive, at the objects of another incarnation. */

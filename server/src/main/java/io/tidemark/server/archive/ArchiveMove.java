@@ -11,6 +11,7 @@ import io.tidemark.server.archive.OldPlaces.Place;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -212,10 +213,11 @@ public final class ArchiveMove {
 
   /**
    * No move copies the records of arrivals. So a place that the cluster has left lacks those of the
-   * target, and a mirror of the target has them.
+   * target, and a mirror of the target has all but those since it was made.
    */
   private boolean mirrorsTheTarget(Archive other) throws IOException {
-    return hasIdentity() && movesTo(other).containsAll(movesTo(target));
+    List<String> moves = movesTo(target);
+    return hasIdentity() && (moves.isEmpty() || !Collections.disjoint(moves, movesTo(other)));
   }
 
   private static List<String> movesTo(Archive place) throws IOException {

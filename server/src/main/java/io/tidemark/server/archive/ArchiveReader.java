@@ -14,11 +14,11 @@ record ArchiveReader(ArchivedLog log, ArchiveRetention retention, Reading readin
   /** None if the next entry is lacking, and {@code TOO_OLD} if the retention has deleted it. */
   List<LogEntry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
     List<LogEntry> entries = stored(terms, seqno, maxBytes);
-    StateCopy edge = entries.isEmpty() ? retention.edge(terms).orElse(null) : null;
-    if (edge == null || edge.position().seqno() <= seqno) {
+    GivenUp.Edge edge = entries.isEmpty() ? retention.edgeFor(reading, terms).orElse(null) : null;
+    if (edge == null || edge.last().seqno() <= seqno) {
       return entries;
     }
-    TxId last = edge.position();
+    TxId last = edge.last();
     if (edge.millis() < reading.sinceMillis()) {
       return List.of(new LogEntry(last.term(), last.seqno(), 1, LogEntry.Kind.LEADER, new byte[0]));
     }

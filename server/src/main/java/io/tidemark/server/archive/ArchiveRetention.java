@@ -4,7 +4,9 @@ import io.tidemark.log.TermHistory;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,8 @@ record ArchiveRetention(
       for (StateCopy copy : StateCopy.until(part, millis).reversed()) {
         if (terms.termAt(copy.position().seqno()) == copy.position().term()
             && (CopyAges.read(part).bornMillis(copy, wall.millis()) <= millis
-                || hasDeletedBefore(part, copy))) {
+                // Release 0.3.0 went by dates alone.
+                || GivenUp.hasDeletedBefore(ArchiveIdentity.read(part), part, copy.position()))) {
           return Optional.of(copy);
         }
       }
@@ -41,11 +44,12 @@ record ArchiveRetention(
     return edge(terms).map(copy -> copy.position().seqno()).orElse(0L);
   }
 
-  /** Release 0.3.0 went by dates alone. */
-  private static boolean hasDeletedBefore(Archive part, StateCopy copy) throws IOException {
-    var record =
-        new ArchiveIdentity.Entry(
-            part.incarnation(), ArchiveIdentity.Kind.LOST, Long.toString(copy.position().seqno()));
-    return ArchiveIdentity.read(part).records().contains(record);
+  /** How far a reader does without what it reads, by this retention or by an earlier one. */
+  Optional<GivenUp.Edge> edgeFor(Reading reading, TermHistory terms) throws IOException {
+    var givenUp = new GivenUp(archive);
+    Optional<GivenUp.Edge> earlier =
+        reading.appendsOnly() ? givenUp.rows(terms) : givenUp.log(terms);
+    return Stream.concat(edge(terms).map(GivenUp.Edge::at).stream(), earlier.stream())
+        .max(Comparator.comparingLong(edge -> edge.last().seqno()));
   }
 }

@@ -56,6 +56,7 @@ final class ArchiveWatch {
   private final Archive archive;
   private final String url;
   private final ArchiveAccess access;
+  private final Bookmark bookmark;
   private final LongSupplier clock;
   private final MetaFile<StopNote> stopNote;
 
@@ -83,6 +84,7 @@ final class ArchiveWatch {
     presentUrl = this.url;
     this.access = access;
     this.clock = nanoClock;
+    bookmark = new Bookmark(notes, url);
     stopNote = MetaFile.ofText(notes, "stopped", STOP_NOTE, StopNote::text, StopNote::parse);
     Stored<StopNote> noted = stopNote.read();
     StopNote note =
@@ -200,6 +202,7 @@ final class ArchiveWatch {
    * A writer may have stopped between a chunk and its head, so a first look reads the chunk too.
    */
   private ArchiveEvidence heads(TxId checked) throws IOException {
+    new LeftBehind(archive).requireLastRecovery(bookmark);
     Epochs found = access.epochs();
     Archive part = archive.in(found.lastPartOf(archive.incarnation()));
     Optional<LogPosition> known = end;

@@ -67,7 +67,10 @@ public interface ObjectStore extends AutoCloseable {
   }
 
   /** The same store, where {@link #read} also replaces any bad copy of the object. */
-  default ObjectStore mending(BooleanSupplier mayWrite, Consumer<IOException> onDamage) {
+  default ObjectStore mending(
+      BooleanSupplier mayWrite,
+      AtOnce.Request<String, Boolean> isGivenUp,
+      Consumer<IOException> onDamage) {
     return this;
   }
 

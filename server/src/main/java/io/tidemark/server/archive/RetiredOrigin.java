@@ -77,9 +77,9 @@ record RetiredOrigin(
   @Override
   public long givenUpBefore(long millis) {
     return whole
-        .ask(() -> retention.edge(terms))
+        .ask(() -> retention.edgeFor(Reading.APPENDS, terms))
         .filter(edge -> edge.millis() < millis)
-        .map(edge -> edge.position().seqno())
+        .map(edge -> edge.last().seqno())
         .orElse(0L);
   }
 

@@ -478,6 +478,7 @@ public final class StateCopier {
     }
     // The chunk with the copy's own position stays, as a restore to it needs its term history.
     archive.deleteChunksThrough(seqno - 1);
+    new GivenUp(archive).forgetRowsKeptBefore(seqno);
     archive.appends().deleteChunksThrough(seqno - 1);
     archive.announcements().deleteChunksThrough(seqno - 1);
     ArchivedIndex.deleteThrough(archive, seqno - 1);

@@ -18,9 +18,14 @@ import org.jspecify.annotations.Nullable;
  * as long as either copy is there. Thread-safe.
  *
  * @param mends whether a read checks both copies now, and replaces a bad one or else fails
+ * @param isGivenUp whether an object that has only its twin was deleted on purpose
  * @param onDamage hears of each bad copy that was replaced
  */
-record TwinStore(ObjectStore copies, BooleanSupplier mends, Consumer<IOException> onDamage)
+record TwinStore(
+    ObjectStore copies,
+    BooleanSupplier mends,
+    AtOnce.Request<String, Boolean> isGivenUp,
+    Consumer<IOException> onDamage)
     implements ObjectStore {
   private static final String SUFFIX = "_twin";
   private static final Pattern NAME = Pattern.compile("([^/]+/(?:[0-9]{15}/)?([a-z-]+))(/.*)");
@@ -41,12 +46,15 @@ record TwinStore(ObjectStore copies, BooleanSupplier mends, Consumer<IOException
 
   /** One that never writes on a read. */
   TwinStore(ObjectStore copies) {
-    this(copies, () -> false, _ -> {});
+    this(copies, () -> false, _ -> false, _ -> {});
   }
 
   @Override
-  public ObjectStore mending(BooleanSupplier mayWrite, Consumer<IOException> told) {
-    return new TwinStore(copies, mayWrite, told);
+  public ObjectStore mending(
+      BooleanSupplier mayWrite,
+      AtOnce.Request<String, Boolean> isUnwanted,
+      Consumer<IOException> told) {
+    return new TwinStore(copies, mayWrite, isUnwanted, told);
   }
 
   @Override
@@ -164,7 +172,9 @@ record TwinStore(ObjectStore copies, BooleanSupplier mends, Consumer<IOException
     try {
       var _ = copies.read(other, stored -> whole.confirm(stored, opener));
     } catch (DamagedObjectException | NoSuchFileException fault) {
-      if (!replace(name, whole, other, opener)) {
+      boolean isDeleted =
+          fault instanceof NoSuchFileException && other.equals(name) && isGivenUp.make(name);
+      if (isDeleted || !replace(name, whole, other, opener)) {
         return;
       }
       if (!copies.lists(whole.name)) {

@@ -231,6 +231,7 @@ final class UnbrokenLog {
       chunk = AppendsChunk.cut(state, terms, after, end);
     }
     if (chunk.isPresent()) {
+      new GivenUp(archive).noteRowsKeptAfter(after);
       archive.appends().put(chunk.get());
     }
     return chunk.isPresent();

@@ -348,6 +348,20 @@ class ArchiveMoveTest {
   }
 
   @Test
+  void aMirrorIsOnlyReadThoughItLacksALaterFetch() throws IOException {
+    moveTo(target).from(inUse(source), () -> {});
+    var mirror = new FaultyStore(random);
+    mirror.objects.putAll(newStore.objects);
+    var before = Map.copyOf(mirror.objects);
+    moveTo(target).from(oldPlace(source, Lead.ASKED_FOR), () -> {});
+
+    var mirrored = new Archive(mirror, source.key(), "c", 0);
+    moveTo(target).from(oldPlace(mirrored, Lead.ASKED_FOR), () -> {});
+
+    assertThat(mirror.objects).isEqualTo(before);
+  }
+
+  @Test
   void aMoveThatHasClosedTheOldPlaceCanBeEndedWithoutANode() throws IOException {
     assertThat(ArchiveMove.Cluster.thatLeft(source, NEW_URL)).isEmpty();
     interruptAMove();

@@ -3,9 +3,9 @@ package io.tidemark.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Sets;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -17,9 +17,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,9 +156,6 @@ class ArchiveRetentionTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "Once the archive's retention is raised, retired rows that it gave up seem lost",
-      failsWith = "the read past what was given up")
   void aReaderStillPassesOverWhatWasGivenUpOnceTheRetentionIsRaised() throws IOException {
     for (int minute = 0; minute < 3 * RETENTION.toMinutes(); minute++) {
       commitFor(Duration.ofMinutes(1));
@@ -174,6 +174,34 @@ class ArchiveRetentionTest {
     assertThatThrownBy(() -> readFromTheStart(raised, 0))
         .isInstanceOfSatisfying(
             TidemarkException.class, e -> assertThat(e.version()).contains(oldest.position()));
+  }
+
+  @Test
+  void twinsBringBackWhatIsLostButNotWhatAnEarlierReleasesRetentionDeleted() throws IOException {
+    Map<String, byte[]> everStored = new TreeMap<>();
+    for (int minute = 0; minute < 3 * RETENTION.toMinutes(); minute++) {
+      commitFor(Duration.ofMinutes(1));
+      everStored.putAll(store.objects);
+    }
+    var twinned = new Archive(new TwinStore(store), archive.key(), "c", 0);
+    var deleted = Set.copyOf(Sets.difference(everStored.keySet(), store.objects.keySet()));
+    StateCopy.Listed oldest = StateCopy.list(archive).getFirst();
+    List<String> lost =
+        List.of(
+            oldest.name(),
+            oldest.read(archive).pieceNames(archive).getFirst(),
+            store.names("/log/").getFirst());
+    for (var object : everStored.entrySet()) {
+      twinned.store().put(object.getKey(), object.getValue());
+    }
+    deleted.forEach(store.objects::remove);
+    lost.forEach(store.objects::remove);
+    List<IOException> reported = new ArrayList<>();
+
+    new LoneObjects(twinned.mending(() -> true, reported::add), _ -> {}, reported::add).copyAll();
+
+    assertThat(store.objects.keySet()).containsAll(lost).doesNotContainAnyElementsOf(deleted);
+    assertThat(reported).hasSameSizeAs(lost);
   }
 
   @Test

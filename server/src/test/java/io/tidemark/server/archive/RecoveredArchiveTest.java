@@ -15,6 +15,7 @@ import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -195,6 +196,46 @@ class RecoveredArchiveTest {
 
     assertThat(archive.incarnations()).containsExactly(0L, kept.term);
     assertRestoresTheEndOf(kept);
+  }
+
+  @Test
+  void aPlaceToWhichOnlyTheFirstPartWasMovedIsUsedOnceItHasTheRest() throws IOException {
+    ArchivedCluster kept = recovered();
+    Map<String, byte[]> rest = assertAHalfMoveIsRefused(kept);
+
+    store.objects.putAll(rest);
+
+    commit(kept);
+    assertRestoresTheEndOf(kept);
+  }
+
+  @Test
+  void orOnceTheRestHasBeenGivenUp() throws IOException {
+    ArchivedCluster kept = recovered();
+    var _ = assertAHalfMoveIsRefused(kept);
+
+    ArchiveIdentity.giveUpThrough(archive, kept.committed.position().seqno());
+
+    commit(kept);
+    assertRestoresTheEndOf(kept);
+  }
+
+  /** Leaves what the command of 0.3.0 would have copied here, and returns all that there was. */
+  private Map<String, byte[]> assertAHalfMoveIsRefused(ArchivedCluster kept) throws IOException {
+    var copied = Set.copyOf(store.objects.keySet());
+    TxId archived = commit(kept);
+    var all = Map.copyOf(store.objects);
+    store.objects.keySet().retainAll(copied);
+    for (ArchivedCluster.Node node : kept.nodes) {
+      new Bookmark(node.notes, URI.create("s3://former#" + kept.term)).write(archived);
+      node.restartCycle();
+    }
+
+    assertThatThrownBy(() -> cycleOf(kept).step(List::of))
+        .hasMessageContainingAll("s3://former", "archive move --from");
+    assertThat(cycleOf(kept).mayWrite()).isFalse();
+    assertThat(store.objects).containsOnlyKeys(copied);
+    return all;
   }
 
   @Test

@@ -156,6 +156,10 @@ class UnbrokenLogTest {
 
   @Test
   void rowsWhoseLogAShorterRetentionDeletedAreStoredBeforeTheyRetire() throws IOException {
+    assertStoredAfterAShorterRetention();
+  }
+
+  private void assertStoredAfterAShorterRetention() throws IOException {
     store.objects.clear();
     cluster =
         new ArchivedCluster(
@@ -170,6 +174,17 @@ class UnbrokenLogTest {
 
     assertThat(retirable(unbroken(cluster.committed, Duration.ofDays(1)))).isEqualTo(last());
     assertArchiveHasEveryRow();
+  }
+
+  @Test
+  void aLossOfSuchRowsDoesNotPassForThatRetentionsWork() throws IOException {
+    assertStoredAfterAShorterRetention();
+    store.names("/appends/").forEach(store.objects::remove);
+
+    var raised = new ArchiveRetention(archive, Duration.ofDays(1), cluster::wall, cluster::wall);
+    assertThat(raised.edgeFor(Reading.APPENDS, cluster.terms()))
+        .map(GivenUp.Edge::last)
+        .contains(TxId.ZERO);
   }
 
   @Test
