@@ -19,6 +19,7 @@ independent testers are given.
 | [The guard](application-guard.md) | Every function of an application runs behind one guard, with a time limit |
 | [Room on the stack](stack-room.md) | No call enters the engine without enough stack to leave it |
 | [Twins](twins.md) | Each archived object is stored twice |
+| [Checked files](checked-files.md) | The state keeps its old files until the new ones have been read back |
 | [Recoveries in the archive](recoveries-in-the-archive.md) | Each recovery goes on in a new folder, as a restore does |
 | [Moves](moves.md) | A move copies everything, and closes only the places that the cluster was given |
 | [Own writes](own-writes.md) | A client's Pending write is forgotten only once it is Committed or the client has been told |

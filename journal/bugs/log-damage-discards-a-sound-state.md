@@ -20,5 +20,7 @@ again there. It may have lost later entries too, so the disk counts as lost: the
 
 **Cost.** The new file `flushed`, and two syncs for each flush, off the path of a commit.
 
-**What is left.** If the node also crashed within that second, the saved position is of the flush before. It then sets both aside and copies
-a peer's state, and a lone node needs a backup.
+**A crash within that second** at first left the position of the flush before, and a lone node then needed a backup. So each flush now begins by
+saving its position in a second file, `flushing`. If the log's files cannot give that position, it comes from the entries in memory.
+`DamagedStateIT.soDoesOneWhoseNodeCrashedJustAfterAFlush` shows the crash. It costs two more syncs for each flush. A flush goes on if the disk refuses
+that file, since only a flush can free a full disk.

@@ -1,6 +1,6 @@
 # Once the archive's retention is raised, retired rows that it gave up seem lost
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a model that tested `archive move` on a real node. Release 0.3.0 showed it in two runs of two.
 
@@ -10,8 +10,8 @@ Kind: promise. State: open.
 
 **A wrong guess** was that the rows had retired after the change without being stored. In a run that showed the bug, the record had retired through 1.499 before the change, and the last missing period ended at 1.305. In a run in which nothing had retired by then, the rows were stored under `appends` before they retired, and the check passed.
 
-**Why it is open.** The obvious fix, which was not built, has readers excuse all that the `lost` record covers. But that record also covers rows that were still on the nodes and were stored later, which may be those of years. `archive check` would then pass after a real loss of them, and the leader's search for holes already begins after that record. A safe fix records how far the rows had retired while the retention gave them up.
+**Fix.** Readers also go by the `lost` record that the retention left (`GivenUp`). That record may cover rows which were still on the nodes and were stored later. So the leader notes under `kept/` where it begins to store such rows, and nothing after that note is excused. In an archive of 0.3.0, the first stored rows stand in for the note.
 
-**Meanwhile,** `archive check --from PERIOD` checks the periods after the hole.
+**Cost.** The stored rows have no dates. So a reader passes over the hole unasked only if it wants dates after the deleted log's end. Any other is told the ID to go on from.
 
-**Test.** `ArchiveRetentionTest.aReaderStillPassesOverWhatWasGivenUpOnceTheRetentionIsRaised` is expected to fail. `UnbrokenLogTest.rowsWhoseLogAShorterRetentionDeletedAreStoredBeforeTheyRetire` shows that rows which are still on the nodes are kept.
+**Test.** `ArchiveRetentionTest.aReaderStillPassesOverWhatWasGivenUpOnceTheRetentionIsRaised` failed before. `UnbrokenLogTest.aLossOfSuchRowsDoesNotPassForThatRetentionsWork` guards the note. `UnbrokenLogTest.rowsWhoseLogAShorterRetentionDeletedAreStoredBeforeTheyRetire` shows that rows which are still on the nodes are kept.

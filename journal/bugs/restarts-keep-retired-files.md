@@ -1,6 +1,6 @@
 # A node that often restarts never deletes its retired files
 
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 ## Who found it
 
@@ -16,8 +16,8 @@ A follower restarted every 30 s, under a history of 45 s. It kept 78 files of th
 
 ## The fix
 
-None has been tried yet. A start should queue the horizons that its history still has.
+A start also reads the horizon of its oldest version, and acts on that. The horizons in between wait for the next start or for the newest one, so a file stays for at most twice the history. It costs one read of the past at each start.
 
 ## The test
 
-`RecordFilesTest.aRetiredFileGoesThoughTheNodeOftenRestarts`, which is expected to fail.
+`RecordFilesTest.aRetiredFileGoesThoughTheNodeOftenRestarts`, which failed before.

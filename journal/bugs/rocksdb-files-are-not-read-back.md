@@ -1,6 +1,6 @@
 # Files that RocksDB wrote, or that a node fetched, were not read back
 
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** an independent tester (a model), on real nodes.
 
@@ -11,11 +11,13 @@ Kind: loss. State: partly fixed.
 **Fix.**
 
 - RocksDB reads back the tables of its flushes (`paranoid_file_checks`) and compactions (`verify_output_flags`) before it lists them. After a bad one it takes no more writes. Damage in a table that is not in use is no damage to the state, so the node opens its storage again and replays its log.
-- RocksDB has no such check for files of large values. So the flush reads each new one. If one is bad, it writes its values again and compacts the column, which drops the file. The log is trimmed only after that.
+- RocksDB has no such check for files of large values. So the engine keeps [the last checked list of files](../checked-files.md) until it has read the new ones back, and a start goes back to that list.
 - Each fetched file is read back before it gets its name, and those of an earlier attempt before the install.
 
-**What is left.** A compaction that frees space moves large values to new files, and deletes the old ones unchecked. The next flush finds a bad one, and the node repairs itself from a peer or the archive. A lone node without an archive loses those values. The Java binding has no call between the writing of such a file and its use. Holding an iterator from the last flush would keep the old files, so that the values could be written again; that was not built. A stop or a crash in the seconds between a flush's bad file of values and its mending also leaves that file in the state, as a first version of the test showed. Files that are not written with direct I/O, the fetched ones among them, may be read back from the page cache.
+**A failed try.** The first fix had a flush write a bad file's values again. That could not help a compaction, which had deleted its old files by then, and a stop in the middle left the bad file in the state. Its test on a real node could not make a compaction move values, and so seldom showed the loss.
 
-**Tests.** `BadFilesIT.aLoneNodeKeepsNoFileThatWasStoredWrongly` and `IncomingTest`. `BadFilesIT.largeValuesOutliveABadWriteOfACompaction` is expected to fail.
+**What is left.** Files that are not written with direct I/O, the fetched ones among them, may be read back from the page cache.
 
-**Cost.** Every such file is read once more, and a compacted table twice, except in the layouts `SMALL` and `APPEND`. That was not measured. A bad file of values holds up flushes for one compaction of the `LARGE` keys.
+**Tests.** `BadlyStoredValuesTest`, `BadFilesIT.aLoneNodeKeepsNoFileThatWasStoredWrongly` and `IncomingTest`.
+
+**Cost.** Every such file is read once more, and a compacted table twice, except in the layouts `SMALL` and `APPEND`. That was not measured. The checked list has [costs of its own](../checked-files.md#cost).
