@@ -92,7 +92,7 @@ public final class Expiry {
       }
       retireFiles.accept(writes, passed.retiredThrough().seqno());
       waiting.remove();
-database.checkNewFiles(); // Only this gives the space back.
+      database.checkNewFiles(); // Only this gives the space back.
     }
   }
 
