@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +68,16 @@ final class BankRecords implements EntrySource {
       Require.present("table", table);
       Require.present("owner", owner);
       Require.present("txid", txid);
+    }
+
+    /** It goes by the key alone, since this version may lack the other bank. */
+    RecordOwner ownerIn(String bank) {
+      List<String> named =
+          Stream.of(0, 1).flatMap(i -> Stream.ofNullable(Keys.segment(owner, i))).toList();
+      return RecordOwner.allOf(bank, named).stream()
+          .filter(each -> each.table().name().equals(table) && each.key().equals(owner))
+          .findAny()
+          .orElseThrow(() -> TidemarkException.badRequest("the cursor is not of this bank"));
     }
   }
 
@@ -184,7 +195,7 @@ final class BankRecords implements EntrySource {
   private void startAt(Position place, Position start, boolean withOtherAccounts) {
     position = place;
     needsOtherAccounts = withOtherAccounts;
-    enqueueFrom(start.suffix, start.last == null ? null : requireSeen(start, start.last));
+    enqueueFrom(start.suffix, start.last == null ? null : start.last.ownerIn(query.owner()));
     open(hasNext() && head().suffix().equals(start.suffix) ? start.entry + 1 : 0);
   }
 
@@ -240,16 +251,6 @@ final class BankRecords implements EntrySource {
   @Override
   public Position position() {
     return position;
-  }
-
-  private RecordOwner requireSeen(Position start, LastRow last) {
-    RecordOwner owner =
-        owners.stream()
-            .filter(each -> each.table().name().equals(last.table) && each.key().equals(last.owner))
-            .findAny()
-            .orElseThrow(() -> TidemarkException.badRequest("the cursor is not of this bank"));
-    Listing.requireSeen(reader, owner.table(), owner.key().concat(start.suffix), last.txid);
-    return owner;
   }
 
   /** Moves to this entry of the first row, or else to the start of the next row. */

@@ -1,7 +1,6 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Role;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
@@ -116,7 +115,7 @@ final class Settlement {
           if (net != 0) {
             addPosition(tx, party, netting.currency(), net);
           }
-          boolean told = party.equals(sender) || tx.caller().role() == Role.MEMBER;
+          boolean told = party.equals(sender) || !Access.actsForNetwork(tx);
           NettingShare.append(tx, party, netting.currency(), legs, told ? netting.message() : null);
         });
   }

@@ -149,17 +149,15 @@ public final class Statements {
   }
 
   static Page page(Transaction tx, Query query) {
-    Map<String, Long> balances = balances(tx, query);
+    // A cursor shows where the bank's other entries lie, so a grant on one account is not enough.
+    Bytes bank = Queries.readable(tx, Tables.AVAILABLE.readRule(), Keys.bank(query.owner()));
+    Place resumed = query.cursor() == null ? null : resume(query);
+    if (resumed != null) {
+      requireItsHistory(tx, query, resumed);
+    }
+    Map<String, Long> balances = balances(tx, query, bank);
     var kept = new BankRecords(tx, query, balances.keySet());
-    Place place = query.cursor() == null ? start(tx, query, kept) : resume(query);
-    if (query.cycle() != null && place.end != null) {
-      Listing.requireVersion(tx, Tables.CYCLES, Bytes.utf8(query.cycle()), place.end, row -> true);
-    }
-    if (place.landmark != null) {
-      place.landmark.requireIn(tx);
-    } else if (place.seal != null && needsLandmark(place.position, place.untilAfter)) {
-      place.seal.requireIn(tx);
-    }
+    Place place = resumed == null ? start(tx, query, kept) : resumed;
     long sinceMs = place.part == Part.BEFORE && query.since() != null ? millis(query.since()) : 0;
     var all =
         new StatementEntries(
@@ -233,6 +231,24 @@ public final class Statements {
     return new Page(entries, next, false, less(closing, place.within), closing, provisional);
   }
 
+  /** This comes first, as a version without that history may lack the account or its payees. */
+  private static void requireItsHistory(Transaction tx, Query query, Place place) {
+    if (query.cycle() != null && place.end != null) {
+      Listing.requireVersion(tx, Tables.CYCLES, Bytes.utf8(query.cycle()), place.end, row -> true);
+    }
+    if (place.landmark != null) {
+      place.landmark.requireIn(tx);
+    } else if (place.seal != null && needsLandmark(place.position, place.untilAfter)) {
+      place.seal.requireIn(tx);
+    }
+    BankRecords.LastRow last = place.position.last();
+    if (last != null) {
+      RecordOwner owner = last.ownerIn(query.owner());
+      Listing.requireSeen(
+          tx, owner.table(), owner.key().concat(place.position.suffix()), last.txid());
+    }
+  }
+
   /** Whether a cursor has a sequence number for which the ID of its last row does not speak. */
   private static boolean needsLandmark(BankRecords.Position position, long untilAfter) {
     BankRecords.LastRow last = position.last();
@@ -250,10 +266,8 @@ public final class Statements {
     return place.part != Part.AFTER && edge != null && !Edges.isInOrder(start, millis(edge));
   }
 
-  /** The present balances by currency, if the caller may know them. */
-  private static Map<String, Long> balances(Transaction tx, Query query) {
-    // A cursor shows where the bank's other entries lie, so a grant on one account is not enough.
-    Bytes bank = Queries.readable(tx, Tables.AVAILABLE.readRule(), Keys.bank(query.owner()));
+  /** The present balances by currency. */
+  private static Map<String, Long> balances(Transaction tx, Query query, Bytes bank) {
     if (query.account() != null) {
       var account = Queries.account(tx, new Queries.OfAccount(query.account()));
       return Map.of(account.currency(), account.balance());

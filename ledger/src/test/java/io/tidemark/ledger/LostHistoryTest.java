@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -87,6 +88,24 @@ class LostHistoryTest extends LedgerFixture {
     backup.restore().run();
     closeAll.run();
     assertRefused(ErrorCode.UNAVAILABLE, A, Ledger.CYCLES, rest);
+  }
+
+  @Test
+  void aCursorThatRestsOnABankWhoseOpeningIsGoneNamesItsLastPayment() {
+    ModelStore.Backup backup = store.backup();
+    store.call(ADMIN, Ledger.OPEN, open("new/1", "EUR", 0));
+    transfer(A, "a/1", "new/1", 1);
+    List<Statements.Query> resumed =
+        Stream.of("a/1", "new/1")
+            .map(account -> new Statements.Query(account, null, null, null, null, null, null))
+            .map(
+                query ->
+                    query.at(((Statements.Page) store.call(ADMIN, Ledger.STATEMENT, query)).next()))
+            .toList();
+
+    backup.restore().run();
+
+    resumed.forEach(query -> assertRefused(ErrorCode.UNAVAILABLE, ADMIN, Ledger.STATEMENT, query));
   }
 
   /** Keeps the cursor of every page, of every kind, after each step. */

@@ -9,7 +9,10 @@ import io.tidemark.wire.OwnWrites;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.View;
+import io.tidemark.wire.v1.Wait;
+import io.tidemark.wire.v1.WriteRequest;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -99,6 +102,17 @@ public final class PendingWrites {
     return keeper.canKeep();
   }
 
+  /** The request, or one that waits until it is final and this node's reads show it. */
+  public Request withSafeWait(Request request) {
+    WriteRequest write = request.getWrite();
+    if (write.getWait() != Wait.WAIT_PENDING || write.getUntracked() || mayAnswerPending()) {
+      return request;
+    }
+    return request.toBuilder()
+        .setWrite(write.toBuilder().setWait(Wait.WAIT_COMMITTED).clearAheadOfReads())
+        .build();
+  }
+
   public boolean awaitsAcknowledgements() {
     return keeper.awaitsAcknowledgement();
   }
@@ -158,7 +172,7 @@ public final class PendingWrites {
     List<OwnWrites> owed = options.hasAfter() && keeper.isPool() ? all.subList(0, 1) : all;
     // One at a time for the identity, or two connections might each get one scope's notice.
     synchronized (all.getLast()) {
-      requireNoLoss(version, owed, isToldNow);
+      requireNoLoss(version, all, owed, isToldNow);
     }
     keeper.requireRemembered(isToldNow);
     if (version.compareTo(recalled) < 0) {
@@ -167,7 +181,9 @@ public final class PendingWrites {
     }
   }
 
-  private void requireNoLoss(TxId version, List<OwnWrites> owed, boolean heard) {
+  /** It runs under a scope's lock, so it must not ask for the scopes, which locks their pool. */
+  private void requireNoLoss(
+      TxId version, List<OwnWrites> all, List<OwnWrites> owed, boolean heard) {
     List<TidemarkException> notices = new ArrayList<>(0);
     ReplicaStatus now = replicaStatus.get();
     for (OwnWrites own : owed) {
@@ -186,7 +202,7 @@ public final class PendingWrites {
       TidemarkException first =
           Collections.min(notices, Comparator.comparing(each -> each.version().orElseThrow()));
       if (heard) {
-        told(own -> own.noticeGiven(first.version().orElseThrow()));
+        told(all, own -> own.noticeGiven(first.version().orElseThrow()));
       }
       throw first;
     }
@@ -196,13 +212,13 @@ public final class PendingWrites {
   public void observe(Reply reply) {
     if (!keeper.awaitsAcknowledgement()
         && reply.getFailure().getCode().equals(ErrorCode.ROLLED_BACK.name())) {
-      told(own -> own.toldInvalid(Wire.txId(reply.getFailure().getVersion())));
+      told(scopes.get(), own -> own.toldInvalid(Wire.txId(reply.getFailure().getVersion())));
     }
   }
 
   /** The reply does not wait for the disk: a notice had better come twice than never. */
-  private void told(Consumer<OwnWrites> news) {
-    scopes.get().forEach(scope -> change(scope, news));
+  private void told(List<OwnWrites> all, Consumer<OwnWrites> news) {
+    all.forEach(scope -> change(scope, news));
     keeper.changed();
   }
 

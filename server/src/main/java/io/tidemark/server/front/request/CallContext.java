@@ -7,8 +7,6 @@ import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
-import io.tidemark.wire.v1.Wait;
-import io.tidemark.wire.v1.WriteRequest;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -70,12 +68,7 @@ public final class CallContext {
 
   /** The request, waiting for its final status if this node could not keep a notice for it. */
   public Request withSafeWait(Request request) {
-    WriteRequest write = request.getWrite();
-    return write.getWait() != Wait.WAIT_PENDING
-            || write.getUntracked()
-            || pendingWrites.mayAnswerPending()
-        ? request
-        : request.toBuilder().setWrite(write.toBuilder().setWait(Wait.WAIT_COMMITTED)).build();
+    return pendingWrites.withSafeWait(request);
   }
 
   PendingWrites pendingWrites() {

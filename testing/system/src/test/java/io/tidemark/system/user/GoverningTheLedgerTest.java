@@ -471,6 +471,15 @@ class GoverningTheLedgerTest {
   }
 
   @Test
+  void everyPartyGetsTheMessageOfASweepsNetting() {
+    var netting = new Netting("EUR", List.of(new Leg("a/1", -1), new Leg("b/1", 1)), "invoice 17");
+    assertThat(run(A, grant("app:fx", Level.SPEND, null))).isEqualTo("ok");
+    assertThat(sweep(via("fx", new Call(Ledger.NET, netting)))).isEmpty();
+
+    assertThat(run(A, new Call(Ledger.STATEMENT, Map.of("account", "a/1")))).contains("invoice 17");
+  }
+
+  @Test
   void aCheckThroughAnApplicationTellsNoStrangerHowShortAnAccountIs() {
     assertThat(run(A, grant("app:fx", Level.SPEND, null))).isEqualTo("ok");
     assertThat(run(A, via("fx", checkNet(1000)))).contains("insufficient_funds", "900");
