@@ -4,7 +4,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
-import io.tidemark.api.Names;
 import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
@@ -14,6 +13,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.api.receipt.ReceiptPolicy;
 import io.tidemark.api.receipt.SignerSet;
+import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.LogReader;
 import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.replica.answer.ReadRights;
@@ -82,10 +82,8 @@ public final class ReceiptIssuer {
 
   /** A basis that has all rows of a Committed transaction, and the notaries that are asked for. */
   public Optional<Basis> basisFor(TxId id, ReceiptRequest request) {
-    List<String> notaries = request.getNotariesList();
-    Limits.require("the number of notaries", notaries.size(), ReceiptPolicy.MAX_NOTARIES);
-    notaries.forEach(name -> Names.require("notary", name));
-    long named = notaries.stream().distinct().count();
+    List<AskedNotary> notaries = AskedNotary.allIn(request);
+    long named = notaries.stream().map(AskedNotary::identity).distinct().count();
     long needed =
         request.getNotaryQuorum() == 0 ? named : Integer.toUnsignedLong(request.getNotaryQuorum());
     if (needed > named) {
@@ -103,6 +101,16 @@ public final class ReceiptIssuer {
   /** The newest head that a majority has signed, for a client that knows only the authority. */
   public Optional<Bytes> endorsedHead() {
     return keeper.agreedHead().map(head -> head.endorsedNote().encode());
+  }
+
+  /**
+   * Completes once a change of members cannot keep a pinned policy from following: the signers have
+   * handed over for every earlier change, and for this one if it takes a voter away. The caller
+   * sets the deadline, since it never completes if the node stops leading or another change is
+   * asked for.
+   */
+  public CompletableFuture<Boolean> prepareFor(MemberChange change) {
+    return keeper.prepareFor(change);
   }
 
   /** Any basis at all, or the newest of those that all notaries sign. */
@@ -224,7 +232,7 @@ public final class ReceiptIssuer {
       Basis basis,
       RowSource source,
       ReceiptReply.Builder reply) {
-    HeadNote note = basis.head.note(basis.signers.signers(), request.getNotariesList());
+    HeadNote note = basis.head.note(basis.signers.signers(), AskedNotary.allIn(request));
     try (Snapshot state = sources.store().committedSnapshot()) {
       var tree = new TreeReader(basis.tree, state, source);
       rows.forEach(row -> reply.addProofs(tree.prove(row, note).text()));

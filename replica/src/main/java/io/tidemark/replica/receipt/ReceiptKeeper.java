@@ -8,6 +8,7 @@ import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.TreeHead;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
@@ -64,6 +65,7 @@ public final class ReceiptKeeper {
   private long rebuiltAtNanos;
   private volatile long disagreements;
   private volatile Provable provable = Provable.NOTHING;
+  private volatile Optional<IntendedChange> intended = Optional.empty();
 
   /** {@code log} is that on the node's own disk. */
   public ReceiptKeeper(
@@ -123,17 +125,21 @@ public final class ReceiptKeeper {
         && status.hasLease(nowNanos)
         && lastWrite.isDone()
         && lastWrite.resultNow().compareTo(state.version()) <= 0) {
-      SharedHead newest = agreed.isEmpty() ? null : agreed.getLast().head();
-      Consumer<Transaction> write =
-          writes.next(
-              new TreeWrites.Facts(
-                  own,
-                  state,
-                  tree,
-                  newest,
-                  countersigning.keys(),
-                  countersigning.isWanted(),
-                  nowNanos));
+      Optional<IntendedChange> change = intended.filter(each -> each.holdsAt(nowNanos));
+      var facts =
+          new TreeWrites.Facts(
+              own,
+              state,
+              tree,
+              agreed.stream().map(Countersigning.Agreed::head).toList(),
+              change.map(IntendedChange::leaving).orElse(null),
+              countersigning.keys(),
+              countersigning.isWanted(),
+              nowNanos);
+      if (change.isPresent() && writes.areSignersSettled(facts)) {
+        change.get().ready().complete(true);
+      }
+      Consumer<Transaction> write = writes.next(facts);
       if (write != null) {
         var self = new Principal(host.name(), Role.NODE);
         lastWrite =
@@ -197,6 +203,21 @@ public final class ReceiptKeeper {
   Provable provable() {
     countersigning.want();
     return provable;
+  }
+
+  /** See {@link ReceiptIssuer#prepareFor}. */
+  CompletableFuture<Boolean> prepareFor(MemberChange change) {
+    if (provable.signers() == null || !replica.replicaStatus().leading()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    String leaving =
+        switch (change.kind()) {
+          case ADD, PROMOTE -> null;
+          case REMOVE, REPLACE -> change.name();
+        };
+    var next = new IntendedChange(leaving, clock.getAsLong(), new CompletableFuture<>());
+    intended = Optional.of(next);
+    return next.ready();
   }
 
   void notarised(SharedHead head, HeadNote.Signature line) {

@@ -82,15 +82,18 @@ public final class SharedHead {
     return signedBy(signers).size() >= signers.quorum();
   }
 
-  List<HeadNote.Signature> notaryLines(Collection<String> identities) {
-    return identities.stream()
+  List<HeadNote.Signature> notaryLines(Collection<AskedNotary> notaries) {
+    return notaries.stream()
+        .flatMap(
+            asked ->
+                Stream.ofNullable(byNotary.get(NoteKey.NOTARY_PREFIX + asked.identity()))
+                    .filter(line -> line.value().startsWith(asked.keyId())))
         .distinct()
-        .flatMap(identity -> Stream.ofNullable(byNotary.get(NoteKey.NOTARY_PREFIX + identity)))
         .toList();
   }
 
   /** The note for a receipt, with the lines of these signers and notaries. */
-  HeadNote note(SignerSet signers, Collection<String> notaries) {
+  HeadNote note(SignerSet signers, Collection<AskedNotary> notaries) {
     List<Signed> signed = signedBy(signers);
     List<HeadNote.Signature> lines = new ArrayList<>();
     lines.addAll(lines(signed, HeadNote.ORIGIN_PREFIX + head().epoch(), MOST_LOG_LINES));

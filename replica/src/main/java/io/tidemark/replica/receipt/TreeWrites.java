@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,19 +36,33 @@ final class TreeWrites {
   /** How long the first signers wait for the key of a voter that has not been heard from. */
   private static final long MISSING_KEY_NANOS = Duration.ofMillis(1500).toNanos();
 
+  /** A node that has signed none of this many heads, which take 3 to 10 s, is not waited for. */
+  private static final int RECENT_HEADS = 10;
+
   private final SigningHost host;
   private final TreeLimits limits;
   private OptionalLong lacksKeySinceNanos = OptionalLong.empty();
 
-  /** What the decision goes by. {@code agreed} is the newest head that a majority has signed. */
+  /**
+   * What the decision goes by.
+   *
+   * @param agreed the last heads that a majority has signed, oldest first
+   * @param leaving a voter that is about to be removed or replaced
+   */
   record Facts(
       Countersigning.Own own,
       Snapshot state,
       @Nullable GrowingTree tree,
-      @Nullable SharedHead agreed,
+      List<SharedHead> agreed,
+      @Nullable String leaving,
       Map<String, Bytes> heardKeys,
       boolean isWanted,
-      long nowNanos) {}
+      long nowNanos) {
+    /** Newest first. */
+    Stream<SharedHead> recentHeads() {
+      return agreed.reversed().stream().limit(RECENT_HEADS);
+    }
+  }
 
   TreeWrites(SigningHost host, TreeLimits limits) {
     this.host = host;
@@ -61,19 +76,31 @@ final class TreeWrites {
       return facts.isWanted || mustBegin(facts.state) ? begin(facts.state) : null;
     }
     StoredSigners stored = facts.own.signers();
+    Consumer<Transaction> handOver = handOver(facts);
+    if (handOver != null) {
+      return handOver;
+    }
     SignerSet next = stored != null || facts.isWanted ? nextSigners(facts, view) : null;
-    if (next != null) {
+    if (next != null && !awaitsHandOver(facts)) {
       return tx -> StoredSigners.store(tx, next);
     }
     // Until a break is stated, the leaves around it must stay in memory.
     boolean owesBreak =
         stored != null && !stored.signers().epoch().equals(facts.own.head().epoch());
-    if (facts.agreed == null || (owesBreak && !facts.tree.isFull())) {
+    if (facts.agreed.isEmpty() || (owesBreak && !facts.tree.isFull())) {
       return null;
     }
-    Consumer<Transaction> handOver =
-        stored == null ? null : handOver(stored, facts.agreed, facts.state);
-    return handOver != null ? handOver : stretches(facts.tree, view, facts.agreed, facts.state);
+    return stretches(facts.tree, view, facts.agreed.getLast(), facts.state);
+  }
+
+  /** Whether the signers are as they should be, with every hand-over that can still be had. */
+  boolean areSignersSettled(Facts facts) {
+    TreeView view = facts.own.tree();
+    return view != null
+        && !facts.agreed.isEmpty()
+        && nextSigners(facts, view) == null
+        && !awaitsKey(lacksKeySinceNanos.isPresent(), facts.nowNanos)
+        && !awaitsHandOver(facts);
   }
 
   /**
@@ -94,28 +121,28 @@ final class TreeWrites {
   /** The signers as they should be, or null if they are so, or cannot be stated yet. */
   private @Nullable SignerSet nextSigners(Facts facts, TreeView view) {
     SignerSet last = facts.own.signers() == null ? null : facts.own.signers().signers();
-    Membership members = host.members();
+    List<String> voters = stayingVoters(facts);
+    int quorum = Membership.majorityOf(voters.size());
     Map<String, Bytes> keys = new TreeMap<>(last == null ? Map.of() : last.keys());
     keys.putAll(facts.heardKeys);
-    keys.keySet().retainAll(members.voters().stream().map(NodeId::name).toList());
+    keys.keySet().retainAll(voters);
     Epoch epoch = facts.own.head().epoch();
     boolean isSameEpoch = last != null && last.epoch().equals(epoch);
     if (!isSameEpoch && last != null && !last.epoch().history().equals(epoch.history())) {
       keys.keySet().retainAll(facts.heardKeys.keySet()); // The others are the parent cluster's.
     }
-    if (keys.size() < members.quorum()
-        || awaitsKey(keys.size() < members.voters().size(), facts.nowNanos)) {
+    if (keys.size() < quorum || awaitsKey(keys.size() < voters.size(), facts.nowNanos)) {
       return null;
     }
     if (last != null && isSameEpoch) {
-      return keys.equals(last.keys()) && members.quorum() == last.quorum()
+      return keys.equals(last.keys()) && quorum == last.quorum()
           ? null
-          : new SignerSet(last.number() + 1, epoch, keys, members.quorum(), last.cut());
+          : new SignerSet(last.number() + 1, epoch, keys, quorum, last.cut());
     }
     long number = last == null ? 1 : last.number() + 1;
     TermHistory terms = facts.own.status().terms().truncateAfter(facts.own.head().id().seqno());
     if (terms.breakTerm() == 0) {
-      return new SignerSet(number, epoch, keys, members.quorum(), null);
+      return new SignerSet(number, epoch, keys, quorum, null);
     }
     long kept = terms.firstSeqnoAfter(terms.breakTerm() - 1).orElseThrow() - 1;
     OptionalLong rows = view.sizeAfter(kept);
@@ -123,9 +150,15 @@ final class TreeWrites {
         rows.isEmpty()
             ? null
             : new SignerSet.Cut(new TxId(terms.termAt(kept), kept), rows.getAsLong());
-    return view.hashedSeqno() < kept
-        ? null
-        : new SignerSet(number, epoch, keys, members.quorum(), cut);
+    return view.hashedSeqno() < kept ? null : new SignerSet(number, epoch, keys, quorum, cut);
+  }
+
+  /** A voter stops being a signer just before it leaves, while it can still sign that change. */
+  private List<String> stayingVoters(Facts facts) {
+    List<String> all = host.members().voters().stream().map(NodeId::name).toList();
+    List<String> rest = all.stream().filter(name -> !name.equals(facts.leaving)).toList();
+    int quorum = Membership.majorityOf(rest.size());
+    return facts.recentHeads().anyMatch(head -> head.signaturesOf(rest) >= quorum) ? rest : all;
   }
 
   private boolean awaitsKey(boolean lacksOne, long nowNanos) {
@@ -135,18 +168,40 @@ final class TreeWrites {
   }
 
   /** Keeps the proof that the signers before these agreed to them, for banks that pinned those. */
-  private static @Nullable Consumer<Transaction> handOver(
-      StoredSigners present, SharedHead agreed, Snapshot state) {
-    long number = present.signers().number();
-    StoredSigners before =
-        StoredSigners.handOver(state, number) == null
-            ? StoredSigners.read(state, number - 1)
-            : null;
-    if (before == null || !agreed.names(present) || !agreed.hasQuorumOf(before.signers())) {
+  private static @Nullable Consumer<Transaction> handOver(Facts facts) {
+    StoredSigners present = facts.own.signers();
+    SignerSet before = owingHandOver(facts);
+    if (present == null || before == null) {
       return null;
     }
-    Bytes note = agreed.note(before.signers(), List.of()).encode();
-    return tx -> StoredSigners.storeHandOver(tx, number, note);
+    for (SharedHead head : facts.agreed.reversed()) {
+      if (head.names(present) && head.hasQuorumOf(before)) {
+        Bytes note = head.note(before, List.of()).encode();
+        return tx -> StoredSigners.storeHandOver(tx, present.signers().number(), note);
+      }
+    }
+    return null;
+  }
+
+  /** Whether a hand-over is missing that the earlier signers are still there to give. */
+  private static boolean awaitsHandOver(Facts facts) {
+    SignerSet before = owingHandOver(facts);
+    return before != null
+        && (facts.agreed.size() < RECENT_HEADS
+            || facts.recentHeads().anyMatch(head -> head.hasQuorumOf(before)));
+  }
+
+  /** The signers before the present ones, unless they have handed over, or a break lies between. */
+  private static @Nullable SignerSet owingHandOver(Facts facts) {
+    StoredSigners present = facts.own.signers();
+    if (present == null
+        || StoredSigners.handOver(facts.state, present.signers().number()) != null) {
+      return null;
+    }
+    StoredSigners before = StoredSigners.read(facts.state, present.signers().number() - 1);
+    return before != null && before.signers().epoch().equals(facts.own.head().epoch())
+        ? before.signers()
+        : null;
   }
 
   /**

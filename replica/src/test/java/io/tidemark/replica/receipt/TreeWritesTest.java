@@ -11,7 +11,6 @@ import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.history.TreeHead;
 import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.api.receipt.SignerSet;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Membership;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.embedded.EmbeddedStore;
@@ -19,56 +18,130 @@ import io.tidemark.store.tree.GrowingTree;
 import io.tidemark.store.tree.StoredTree;
 import io.tidemark.store.tree.TreeLimits;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class TreeWritesTest {
   private static final Epoch EPOCH = new Epoch(HistoryId.of(new byte[HistoryId.BYTES]), 0);
 
+  private static final Map<String, Bytes> KEYS =
+      Maps.toMap(List.of("a", "b", "c"), name -> Bytes.utf8(name.repeat(NoteKey.KEY_BYTES)));
+
   @AutoClose final EmbeddedStore store = EmbeddedStore.inMemory();
+  private final List<SharedHead> agreed = new ArrayList<>();
+  private @Nullable String leaving;
+
+  /** The signers have changed from {@code a} to {@code a} and {@code b}. */
+  @BeforeEach
+  void addASigner() {
+    store.update(tx -> StoredSigners.store(tx, signers(1, "a")));
+    store.update(tx -> StoredSigners.store(tx, signers(2, "a", "b")));
+  }
 
   @Test
   void aChangeOfSignersThatTheOldOnesHaveSignedIsStored() {
-    assertHandOverIsStored(List.of("a", "b"));
+    sign("a", "b");
+
+    assertThat(stepAmong("a", "b")).isFalse();
+
+    assertThat(handOver(2)).isNotNull();
+    assertThat(stepAmong("a", "b")).isTrue();
   }
 
   @Test
-  @KnownIssue(
-      value = "A change of voters that follows another at once skips its hand-over",
-      failsWith = "the stored hand-over")
   void aHandOverIsStoredThoughTheVotersChangeAgainAtOnce() {
-    assertHandOverIsStored(List.of("b"));
+    sign("a", "b");
+
+    assertThat(stepAmong("b")).isFalse();
+
+    assertThat(handOver(2)).as("the stored hand-over").isNotNull();
   }
 
-  /**
-   * The signers have changed from {@code a} to {@code a} and {@code b}, and both have signed that.
-   */
-  private void assertHandOverIsStored(List<String> votersNow) {
-    Map<String, Bytes> keys =
-        Maps.toMap(List.of("a", "b"), name -> Bytes.utf8(name.repeat(NoteKey.KEY_BYTES)));
-    store.update(
-        tx ->
-            StoredSigners.store(
-                tx, new SignerSet(1, EPOCH, Maps.filterKeys(keys, "a"::equals), 1, null)));
-    store.update(tx -> StoredSigners.store(tx, new SignerSet(2, EPOCH, keys, 2, null)));
+  @Test
+  void theNextSignersWaitForAHandOverUntilTheOldOnesHaveFallenSilent() {
+    sign("b");
+    assertThat(stepAmong("b", "c")).isFalse();
+    assertThat(latest()).isEqualTo(signers(2, "a", "b"));
+
+    IntStream.range(0, 10).forEach(_ -> sign("b", "c"));
+
+    assertThat(stepAmong("b", "c")).isFalse();
+    assertThat(latest()).isEqualTo(signers(3, "b", "c"));
+  }
+
+  @Test
+  void aVoterHandsOverBeforeItLeaves() {
+    leaving = "a";
+    sign("a", "b");
+    assertThat(stepAmong("a", "b")).isFalse();
+    assertThat(stepAmong("a", "b")).isFalse();
+    assertThat(latest()).isEqualTo(signers(3, "b"));
+    assertThat(stepAmong("a", "b")).as("before it has signed").isFalse();
+
+    sign("a", "b");
+
+    assertThat(stepAmong("a", "b")).isFalse();
+    assertThat(handOver(3)).isNotNull();
+    assertThat(stepAmong("a", "b")).isTrue();
+  }
+
+  @Test
+  void aVoterStaysASignerIfTheOthersCannotSignWithoutIt() {
+    leaving = "a";
+    sign("a");
+
+    assertThat(stepAmong("a", "b")).isFalse();
+
+    assertThat(stepAmong("a", "b")).isTrue();
+    assertThat(latest()).isEqualTo(signers(2, "a", "b"));
+  }
+
+  private static SignerSet signers(long number, String... names) {
+    return new SignerSet(
+        number,
+        EPOCH,
+        Maps.filterKeys(KEYS, List.of(names)::contains),
+        Membership.majorityOf(names.length),
+        null);
+  }
+
+  private SignerSet latest() {
+    return store.compute(StoredSigners::latest).signers();
+  }
+
+  private @Nullable Bytes handOver(long number) {
+    return store.compute(tx -> StoredSigners.handOver(tx, number));
+  }
+
+  /** Has these nodes sign a head that names the latest signers. */
+  private void sign(String... nodes) {
     var head = new Head(EPOCH, store.commit(), 0);
     String line = store.compute(StoredSigners::latest).line() + "\n";
     var signed =
         new SharedHead(head, HeadNote.textOf(head, TreeHead.EMPTY).concat(Bytes.utf8(line)));
-    keys.forEach((name, key) -> signed.add(name, key, List.of()));
-    var writes = new TreeWrites(hostAmong(votersNow), TreeLimits.DEFAULT);
+    List.of(nodes).forEach(name -> signed.add(name, KEYS.get(name), List.of()));
+    agreed.add(signed);
+  }
 
+  /** Commits what is due, and says whether the members could have changed before that. */
+  private boolean stepAmong(String... voters) {
+    var writes = new TreeWrites(hostAmong(List.of(voters)), TreeLimits.DEFAULT);
+    var head = new Head(EPOCH, store.commit(), 0);
     try (Snapshot state = store.snapshot()) {
       var beginning = new StoredTree.Beginning(0, Bytes.wrap(new byte[StoredTree.SECRET_BYTES]));
       var tree = new GrowingTree(beginning, state, TreeLimits.DEFAULT);
       var own = new Countersigning.Own(null, head, tree.view(), StoredSigners.latest(state));
-      store.update(writes.next(new TreeWrites.Facts(own, state, tree, signed, keys, true, 0)));
+      var facts = new TreeWrites.Facts(own, state, tree, agreed, leaving, KEYS, true, 0);
+      Optional.ofNullable(writes.next(facts)).ifPresent(store::update);
+      return writes.areSignersSettled(facts);
     }
-
-    Bytes handOver = store.compute(tx -> StoredSigners.handOver(tx, 2));
-    assertThat(handOver).as("the stored hand-over").isNotNull();
   }
 
   /** Only its members are asked for. */

@@ -7,6 +7,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.NodeId;
 import io.tidemark.replica.answer.Revocations;
+import io.tidemark.replica.receipt.ReceiptIssuer;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.ArchiveService;
@@ -21,8 +22,10 @@ import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.RevokeRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,13 +34,18 @@ import org.slf4j.LoggerFactory;
 final class Administration {
   private static final Logger LOG = LoggerFactory.getLogger(Administration.class);
 
+  private static final Duration HAND_OVER_WAIT = Duration.ofSeconds(6);
+
   private final Supplier<NodeConfig> config;
+  private final ReceiptIssuer receipts;
   private final ReplicaService replica;
   private final Forwarder forwarder;
   private final Revocations revocations;
   private final ArchiveService archive;
 
-  Administration(Supplier<NodeConfig> config, Sources sources, Forwarder forwarder) {
+  Administration(
+      Supplier<NodeConfig> config, Sources sources, Forwarder forwarder, ReceiptIssuer receipts) {
+    this.receipts = receipts;
     this.config = config;
     replica = sources.replica();
     this.forwarder = forwarder;
@@ -88,8 +96,18 @@ final class Administration {
       throw TidemarkException.unavailable("this node cannot yet tell who is revoked; ask again");
     }
     LOG.info("{} asks for a change of members: {} {}", caller.principal().name(), kind, name);
-    return replica
-        .changeMembers(new MemberChange(kind, name))
+    var change = new MemberChange(kind, name);
+    return receipts
+        .prepareFor(change)
+        .completeOnTimeout(false, HAND_OVER_WAIT.toNanos(), TimeUnit.NANOSECONDS)
+        .thenCompose(
+            isReady -> {
+              if (!isReady) {
+                throw TidemarkException.unavailable(
+                    "the voters have not yet signed the change of their keys, which receipt policies need; ask again, and if this lasts, transfer the lead");
+              }
+              return replica.changeMembers(change);
+            })
         .thenApply(
             members ->
                 AdminReply.newBuilder()

@@ -92,7 +92,7 @@ public final class Operations {
         new Backups(sources, versions, config.get().cluster(), this::check, attestor, acts);
     this.txStatuses = new TxStatuses(sources.replica());
     this.receipts = new ReceiptCalls(sources, heads.receipts(), txStatuses);
-    this.administration = new Administration(config, sources, forwarder);
+    this.administration = new Administration(config, sources, forwarder, heads.receipts());
     this.recoveries = new Recoveries(sources, forwarder, self);
   }
 

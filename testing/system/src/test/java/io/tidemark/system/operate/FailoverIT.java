@@ -64,6 +64,17 @@ class FailoverIT {
   }
 
   @Test
+  void aPinnedPolicyFollowsAFailoverThatLeavesNoneOfItsKeys() throws IOException {
+    String policy = "tidemark receipt policy --dir c --timeout 60";
+    shell.ok(policy + " > pinned");
+
+    shell.ok("tidemark failover --dir c b --yes");
+    nodes.get("a-1").close();
+
+    assertThat(shell.ok(policy + " --after pinned")).contains("witness b-1").doesNotContain("witness a-1");
+  }
+
+  @Test
   void aClusterThatLostEveryVoterGoesOnFromItsNonVoter() throws Exception {
     String failover = "tidemark failover --dir c b a-1=127.0.0.1:" + (port + 6);
     assertRefused(failover, "--accept-risk");
