@@ -32,7 +32,15 @@ public final class SharedHead {
 
   static final int MOST_NOTARIES = 1024;
 
-  private record Signed(Bytes publicKey, List<HeadNote.Signature> lines) {}
+  private record Signed(Bytes publicKey, List<HeadNote.Signature> lines) {
+    /**
+     * The first is by the voter's key, and the last by the endorsed one. Release 0.3.0 has one for
+     * both.
+     */
+    List<HeadNote.Signature> cosignatures() {
+      return lines.stream().filter(line -> line.name().startsWith(NoteKey.VOTER_PREFIX)).toList();
+    }
+  }
 
   private final HeadNote unsigned;
   private final TreeHead tree;
@@ -97,7 +105,10 @@ public final class SharedHead {
     List<Signed> signed = signedBy(signers);
     List<HeadNote.Signature> lines = new ArrayList<>();
     lines.addAll(lines(signed, HeadNote.ORIGIN_PREFIX + head().epoch(), MOST_LOG_LINES));
-    lines.addAll(lines(signed, NoteKey.VOTER_PREFIX, MOST_COSIGNATURES));
+    signed.stream()
+        .limit(MOST_COSIGNATURES)
+        .flatMap(each -> each.cosignatures().stream().limit(1))
+        .forEach(lines::add);
     lines.addAll(notaryLines(notaries));
     return new HeadNote(head(), text(), lines);
   }
@@ -110,13 +121,13 @@ public final class SharedHead {
             .limit(MOST_ENDORSEMENTS)
             .toList();
     List<HeadNote.Signature> lines = new ArrayList<>();
-    lines.addAll(lines(latest, NoteKey.VOTER_PREFIX, MOST_ENDORSEMENTS));
+    latest.forEach(each -> lines.add(each.cosignatures().getLast()));
     lines.addAll(lines(latest, HeadNote.ENDORSEMENT_PREFIX, MOST_ENDORSEMENTS));
     return new HeadNote(head(), text(), lines);
   }
 
   private static long secondsOf(Signed signed) {
-    return NoteKey.secondsOf(lines(List.of(signed), NoteKey.VOTER_PREFIX, 1).getFirst());
+    return NoteKey.secondsOf(signed.cosignatures().getFirst());
   }
 
   private List<Signed> signedBy(SignerSet signers) {

@@ -15,8 +15,8 @@ public interface SigningHost {
   Bytes publicKey();
 
   /**
-   * This node's signature lines for a head's text: its signature as C2SP's log, its cosignature,
-   * and its certificate's endorsement of its key.
+   * This node's signature lines for a head's text: its signature as C2SP's log, its cosignature, a
+   * second cosignature with its key for heads, and its certificate's endorsement of that key.
    */
   List<HeadNote.Signature> countersign(Epoch epoch, Bytes text);
 

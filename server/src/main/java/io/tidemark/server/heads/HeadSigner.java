@@ -21,13 +21,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Signs heads for one node, with keys of its own making. Any thread may call it.
  *
- * <p>The voter's key outlasts certificates, as receipts need. A head is signed with another key,
- * which lives in memory and which only one certificate ever endorses. So revoking that certificate
- * voids the head, whatever key's line is put under it.
+ * <p>The voter's key outlasts certificates, as receipts need, so none endorses it. A head is signed
+ * with another key, which lives in memory and which only one certificate ever endorses. So revoking
+ * that certificate voids the head, whatever key's line is put under it.
  */
 public final class HeadSigner {
-  private record Endorsed(
-      X509Certificate by, Signature voterLine, NoteSigner headKey, Signature headLine) {}
+  private record Endorsed(X509Certificate by, NoteSigner headKey, Signature headLine) {}
 
   private final String node;
   private final Supplier<Credential> tls;
@@ -69,13 +68,18 @@ public final class HeadSigner {
   }
 
   /**
-   * This node's lines for a head that all voters sign: as C2SP's log, as a voter, and its key's.
+   * This node's lines for a head that all voters sign: as C2SP's log, and as a voter. The last two
+   * are for a client that knows only the authority: the cosignature of the key for heads, and that
+   * key's line.
    */
   public List<Signature> countersign(Epoch epoch, Bytes text, Instant now) {
+    Endorsed present = endorsed();
+    NoteSigner headKey = present.headKey();
     return List.of(
         key.sign(NoteKey.log(epoch, publicKey()), text),
         key.cosign(NoteKey.voter(node, publicKey()), text, now),
-        endorsed().voterLine());
+        headKey.cosign(NoteKey.voter(node, headKey.publicKey()), text, now),
+        present.headLine());
   }
 
   public Bytes publicKey() {
@@ -102,12 +106,7 @@ public final class HeadSigner {
     Credential credential = tls.get();
     if (endorsed == null || !endorsed.by().equals(credential.certificate())) {
       NoteSigner headKey = headKeys.get();
-      endorsed =
-          new Endorsed(
-              credential.certificate(),
-              lineFor(key, credential),
-              headKey,
-              lineFor(headKey, credential));
+      endorsed = new Endorsed(credential.certificate(), headKey, lineFor(headKey, credential));
     }
     return endorsed;
   }

@@ -13,7 +13,6 @@ import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.SignedHead;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import java.io.IOException;
@@ -66,9 +65,6 @@ class HeadVerifierTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A head that the voter's lasting key signed, as under 0.3.0, outlives a revocation",
-      failsWith = "accepted under the new certificate")
   void norOneThatTheVotersKeyHasSigned() throws IOException {
     NoteSigner key = NoteSigner.fresh();
     HeadNote old =
