@@ -18,10 +18,12 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 @ChannelHandler.Sharable
 final class Handshakes extends ChannelInboundHandlerAdapter {
   private final NodeTls tls;
+  private final HandshakeGate gate;
   private final ConnectionShares shares;
   private final GateCounts gates;
 
-  Handshakes(NodeTls tls, ConnectionShares shares, GateCounts gates) {
+  Handshakes(NodeTls tls, HandshakeGate gate, ConnectionShares shares, GateCounts gates) {
+    this.gate = gate;
     this.gates = gates;
     this.tls = tls;
     this.shares = shares;
@@ -31,6 +33,7 @@ final class Handshakes extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     context.fireUserEventTriggered(event);
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      gate.succeeded(context);
       ChannelPipeline pipeline = context.pipeline();
       // Armeria has its own class for the HTTP/1.1 codec, which is not public.
       ChannelHandlerContext http1 = pipeline.context(CombinedChannelDuplexHandler.class);

@@ -9,6 +9,7 @@ import io.tidemark.server.identity.Credential;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -102,6 +103,27 @@ class RudeClientsIT {
       assertThat(reader(socket).readLine()).contains("400");
       socket.close();
     }
+  }
+
+  @Test
+  void aStrangerWhoKeepsFailingHandshakesIsTurnedAwayAndOthersAreNot() throws Exception {
+    int port = rig.cluster.file().node(node).url().getPort();
+    InetAddress stranger = InetAddress.ofLiteral("127.0.0.77");
+    for (int round = 0; round < 20 && refusedConnections() == 0; round++) {
+      for (int i = 0; i < 500; i++) {
+        try (var socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), port, stranger, 0)) {
+          send(socket, "\u0016").shutdownOutput();
+          socket.getInputStream().readAllBytes();
+        }
+      }
+    }
+
+    assertThat(refusedConnections()).isPositive();
+    rig.https(node, rig.member("polite")).get("/v1/status").ok();
+  }
+
+  private double refusedConnections() {
+    return rig.metric(node, "tidemark_gate_refusals_total{gate=\"connections\"");
   }
 
   private double gets() {
