@@ -6,36 +6,22 @@ import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.receipt.Endorsement;
 import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.api.receipt.RevokedSerials;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import javax.naming.InvalidNameException;
-import javax.naming.ldap.LdapName;
-import javax.naming.ldap.Rdn;
 
 /**
  * Checks the heads that several nodes have countersigned, against the cluster's authority alone.
  */
 record AgreedHeads(List<? extends Certificate> authorities) {
   static AgreedHeads under(Path authoritiesFile) {
-    try (InputStream in = Files.newInputStream(authoritiesFile)) {
-      return new AgreedHeads(
-          List.copyOf(CertificateFactory.getInstance("X.509").generateCertificates(in)));
-    } catch (IOException | CertificateException e) {
-      throw new IllegalArgumentException(
-          "cannot read " + authoritiesFile + ": " + e.getMessage(), e);
-    }
+    return new AgreedHeads(Certificates.in(authoritiesFile));
   }
 
   /**
@@ -68,12 +54,8 @@ record AgreedHeads(List<? extends Certificate> authorities) {
     try {
       Endorsement key = Endorsement.decode(node, head.value(HeadNote.ENDORSEMENT_PREFIX + node));
       X509Certificate certificate = key.certificate();
-      // As text, since a subject's parts compare without regard to case, and names do not.
-      List<String> subject =
-          new LdapName(certificate.getSubjectX500Principal().getName())
-              .getRdns().stream().map(Rdn::toString).toList();
       boolean isThatNode =
-          subject.containsAll(List.of("OU=node", "CN=" + node))
+          Certificates.subjectOf(certificate).containsAll(List.of("OU=node", "CN=" + node))
               && authorities.stream().anyMatch(authority -> hasIssued(authority, certificate))
               && !revoked.contains(certificate.getSerialNumber().toString(16))
               && key.isGenuine();
@@ -82,7 +64,7 @@ record AgreedHeads(List<? extends Certificate> authorities) {
               .verifiedLineIn(head)
               .map(line -> Instant.ofEpochSecond(NoteKey.secondsOf(line)))
           : Optional.empty();
-    } catch (GeneralSecurityException | InvalidNameException e) {
+    } catch (GeneralSecurityException e) {
       return Optional.empty();
     }
   }

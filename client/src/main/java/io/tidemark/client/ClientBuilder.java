@@ -35,6 +35,7 @@ public final class ClientBuilder {
   private Duration timeout = Duration.ofSeconds(30);
   private int maxInFlight = 100_000;
   private boolean confirmOnceReadable;
+  private boolean runsTheCluster;
   private KeptHeads heads = KeptHeads.NONE;
   private Consumer<HistoryBreak> onBreak = HeadKeeper::warn;
 
@@ -48,6 +49,7 @@ public final class ClientBuilder {
             .trustManager(ca.toFile())
             .keyManager(certificate.toFile(), key.toFile());
     agreedHeads = AgreedHeads.under(ca);
+    runsTheCluster = Certificates.in(certificate).stream().anyMatch(Certificates::runsTheCluster);
     return identity(context);
   }
 
@@ -55,6 +57,7 @@ public final class ClientBuilder {
   @CanIgnoreReturnValue
   public ClientBuilder identity(X509Certificate ca, X509Certificate certificate, PrivateKey key) {
     agreedHeads = new AgreedHeads(List.of(ca));
+    runsTheCluster = Certificates.runsTheCluster(certificate);
     return identity(GrpcSslContexts.forClient().trustManager(ca).keyManager(key, certificate));
   }
 
@@ -193,6 +196,7 @@ public final class ClientBuilder {
             timeout,
             maxInFlight,
             confirmOnceReadable,
+            runsTheCluster,
             heads,
             onBreak);
     if (environment != null) {

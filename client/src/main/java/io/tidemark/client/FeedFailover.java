@@ -177,7 +177,7 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
       }
       source =
           dispatcher.submit(
-              new Query<>(
+              new Query<Source>(
                   Route.avoiding(refusals.keySet()),
                   Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()),
                   (reply, link) -> {
@@ -187,7 +187,12 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
                         link.channel(),
                         new FeedHeads(dispatcher, link),
                         dispatcher.nodeNames());
-                  }));
+                  }) {
+                @Override
+                boolean opensAFeed() {
+                  return true;
+                }
+              });
     }
     CompletableFuture<Source> search = source;
     try {

@@ -89,4 +89,14 @@ abstract class Operation<T> {
   boolean outlastsRefusal() {
     return false;
   }
+
+  /** Whether it is a read that only a node in touch with a majority answers. */
+  boolean readsUnderALease() {
+    return false;
+  }
+
+  /** Whether the node that answers it is then trusted with a feed. */
+  boolean opensAFeed() {
+    return false;
+  }
 }

@@ -112,6 +112,11 @@ final class ReadOperation<T> extends Operation<T> {
     return error.code() == ErrorCode.LOST || error.code() == ErrorCode.NOT_FOUND;
   }
 
+  @Override
+  boolean readsUnderALease() {
+    return isCurrent() || options.getView() == View.VIEW_LINEARIZABLE;
+  }
+
   private boolean isCurrent() {
     return includesOwnWrites() && options.getView() == View.VIEW_CURRENT;
   }

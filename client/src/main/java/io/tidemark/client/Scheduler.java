@@ -323,9 +323,7 @@ final class Scheduler implements Link.Owner {
   private <T> void complete(Link link, Operation<T> operation, Reply reply) {
     T result;
     try {
-      if (reply.hasWrite()) {
-        standings.requireGood(link);
-      }
+      standings.requireGood(link, operation, reply);
       result = operation.result(reply, link);
     } catch (TidemarkException error) {
       failed(operation.isWrite() ? null : link, operation, error);

@@ -17,5 +17,6 @@ record Settings(
     Duration timeout,
     int maxInFlight,
     boolean confirmOnceReadable,
+    boolean runsTheCluster,
     KeptHeads heads,
     Consumer<HistoryBreak> onBreak) {}

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Welcome;
 import java.net.URI;
 import java.time.Duration;
@@ -13,10 +14,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Decides whether a node's word on a write counts. Whoever holds a revoked node's key can pose as
- * that node, and only others can tell. So within the last minute another node must have spoken to
- * this client, and not called it revoked, or else two nodes must have signed a head that says as
- * much.
+ * Decides whether a node's word counts. Whoever holds a revoked node's key can pose as that node,
+ * and only others can tell. So within the last minute another node must have spoken to this client,
+ * and not called it revoked, or else two nodes must have signed a head that says as much.
  *
  * <p>No write waits for that. The evidence is renewed by pings while writes flow, and after a pause
  * it is asked for just ahead of the write, whose answer takes longer.
@@ -49,6 +49,7 @@ final class Standings {
   private final Nodes nodes;
   private final SecondOpinions secondOpinions;
   private final Alarm alarm;
+  private final boolean runsTheCluster;
   private final Map<Link, Standing> byLink = new HashMap<>();
 
   /**
@@ -60,6 +61,7 @@ final class Standings {
     this.nodes = nodes;
     this.secondOpinions = secondOpinions;
     this.alarm = alarm;
+    runsTheCluster = settings.runsTheCluster();
     Set<URI> given = new HashSet<>(settings.nodes().values());
     given.addAll(settings.seeds());
     given.addAll(settings.secondOpinions());
@@ -96,12 +98,23 @@ final class Standings {
     }
   }
 
-  /** Throws {@code UNKNOWN} unless the node may be believed about a write. */
-  void requireGood(Link link) {
+  /**
+   * Throws unless the node's reply may be believed. Those who run the cluster must be able to ask
+   * its last node, for which nobody can vouch, whatever needs no majority. Anybody may ask it how
+   * it is.
+   */
+  void requireGood(Link link, Operation<?> operation, Reply reply) {
+    boolean needsNoSecondWord =
+        runsTheCluster
+            ? !reply.hasWrite() && !operation.readsUnderALease()
+            : reply.hasStatus() && !operation.opensAFeed();
+    if (needsNoSecondWord) {
+      return;
+    }
     Standing standing = byLink.get(link);
     if (expectsOthers && (standing == null || !isGood(link, standing))) {
       throw new TidemarkException(
-          ErrorCode.UNKNOWN,
+          reply.hasWrite() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           link.name()
               + " may be revoked: no other node answers, and it shows no head that another has"
               + " signed in the last minute by this machine's clock");

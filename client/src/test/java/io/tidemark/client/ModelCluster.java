@@ -7,6 +7,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
+import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.Leadership;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Reply;
@@ -14,6 +15,7 @@ import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TxReply;
+import io.tidemark.wire.v1.Value;
 import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.Welcome;
 import io.tidemark.wire.v1.WriteReply;
@@ -22,6 +24,7 @@ import java.sql.Connection;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -323,6 +326,10 @@ final class ModelCluster implements Environment {
         last.addReplies(reply.setFailure(Wire.failure(TidemarkException.unavailable("no lease"))));
       } else if (request.hasTx()) {
         last.addReplies(reply.setTx(status));
+      } else if (request.hasGet()) {
+        var absent =
+            Collections.nCopies(request.getGet().getKeysCount(), Value.getDefaultInstance());
+        last.addReplies(reply.setGet(GetReply.newBuilder().addAllValues(absent)));
       } else if (request.getWrite().getWait() == Wait.WAIT_PENDING) {
         reply.setWrite(write.setStatus(Status.STATUS_PENDING));
         push(ServerMessage.newBuilder().addReplies(reply));

@@ -5,10 +5,12 @@ import static io.tidemark.client.ClientFixture.put;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.ModelCluster.Node;
+import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -785,6 +787,44 @@ class SchedulingTest {
       cluster.run(25);
       assertThat(outcome).isCompleted();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneNodesReadsAndStatusesAreBelievedOnlyIfItIsNotRevoked(boolean isRevoked) {
+    Stream.of(far, near.getFirst(), near.getLast())
+        .forEach(
+            node -> {
+              node.revoked = isRevoked ? List.of(leader.name) : List.of();
+              node.freeze();
+            });
+    client = cluster.client().build();
+
+    var read = client.getAsync("t", Bytes.utf8("k"), View.COMMITTED);
+    var status = client.statusAsync(new TxId(1, 1), false);
+    cluster.run(5000);
+
+    assertThat(succeeded(read)).isNotEqualTo(isRevoked);
+    assertThat(succeeded(status)).isNotEqualTo(isRevoked);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A caller with one address cannot tell a revoked node from a cluster of one",
+      failsWith = "believed")
+  void aRevokedNodeIsNotBelievedByAClientThatKnowsOfNoOther() {
+    Stream.of(far, near.getFirst(), near.getLast())
+        .forEach(
+            node -> {
+              node.revoked = List.of(leader.name);
+              node.freeze();
+            });
+    client = TidemarkClient.builder().environment(cluster).seed(leader.url).build();
+
+    var outcome = client.writeAsync(put());
+    cluster.run(5000);
+
+    assertThat(succeeded(outcome)).as("believed").isFalse();
   }
 
   @Test
