@@ -17,6 +17,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
+import io.tidemark.replica.status.Recency;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
@@ -69,6 +70,7 @@ public final class Nodes implements AutoCloseable {
   private static final Duration STATUS_DEADLINE = Duration.ofSeconds(1);
   private static final Duration HANDSHAKE_DEADLINE = Duration.ofSeconds(5);
   private static final Duration ADMIN_DEADLINE = Duration.ofSeconds(15);
+  private static final Duration LEASE_MARGIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private final Supplier<? extends Inventory> cluster;
@@ -194,6 +196,30 @@ public final class Nodes implements AutoCloseable {
   @CanIgnoreReturnValue
   public String revoke(RevokeRequest request) {
     return commit("the revocation", _ -> true, leader -> revokeAt(leader, request)).getMessage();
+  }
+
+  /**
+   * Waits until no node goes by older rights than those that are Committed now. A node that is not
+   * seen to catch up stops showing data by itself.
+   */
+  public void awaitRightsEverywhere() {
+    long seqno =
+        statuses(names()).values().stream()
+            .mapToLong(status -> status.getApplied().getSeqno())
+            .max()
+            .orElse(Long.MAX_VALUE);
+    try {
+      Await.until(
+          "all nodes to know the latest rights",
+          Recency.BOUND.plus(LEASE_MARGIN),
+          () ->
+              statuses(names()).values().stream()
+                      .filter(status -> status.getCommitted().getSeqno() >= seqno)
+                      .count()
+                  == names().size());
+    } catch (Await.Timeout _) {
+      // The others' rights have run out by now.
+    }
   }
 
   private static AdminReply revokeAt(TidemarkBlockingStub leader, RevokeRequest request) {

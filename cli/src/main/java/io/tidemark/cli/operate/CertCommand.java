@@ -186,11 +186,12 @@ public final class CertCommand {
                   .setSerial(target.serial.isEmpty() ? "" : Identity.parseSerial(target.serial))
                   .setName(target.name)
                   .build()));
+      noteRevoked(target, register, meant);
+      nodes.awaitRightsEverywhere();
     } catch (NotArchivedException e) {
       noteRevoked(target, register, meant);
       throw new Unfinished("it is revoked", e);
     }
-    noteRevoked(target, register, meant);
   }
 
   @Command(

@@ -9,17 +9,20 @@ public interface CertifiedCaller {
   /** The certificate's serial number, in hexadecimal. */
   String serial();
 
-  /** Whether the connection began on the node's own machine. */
-  default boolean isLocal() {
+  /**
+   * Whether root or the node's user has opened the connection, on the node's machine. It may be
+   * slow.
+   */
+  default boolean ownsTheMachine() {
     return false;
   }
 
   /**
    * Whether a node that cannot learn of revocations still shows this caller data. Somebody must be
-   * able to read the books in an outage, and a login to the node's machine is a second proof beside
-   * the certificate.
+   * able to read the books in an outage, and whoever owns the machine can read the data folder,
+   * revoked or not.
    */
   default boolean readsInAnOutage() {
-    return isLocal() && principal().role().runsTheCluster();
+    return principal().role().runsTheCluster() && ownsTheMachine();
   }
 }

@@ -53,8 +53,12 @@ public final class ReadRights implements Reader, AutoCloseable {
 
   /** Throws if the node has been out of date for so long that it must not trust this caller. */
   static void requireRecent(CertifiedCaller caller, ReadSources sources) {
-    if (!caller.readsInAnOutage()) {
+    try {
       sources.replica().requireRecentRights(caller.principal().role());
+    } catch (TidemarkException outOfDate) {
+      if (!caller.readsInAnOutage()) {
+        throw outOfDate;
+      }
     }
   }
 

@@ -90,7 +90,9 @@ public final class LocalReplicaService implements ReplicaService {
           "this node has not been up to date for %d s, and cannot tell who may read; ask another%s"
               .formatted(
                   Recency.BOUND.toSeconds(),
-                  role.runsTheCluster() ? ", or connect from the node's own machine" : ""));
+                  role.runsTheCluster()
+                      ? ", or connect from the node's own machine, as root or the node's user"
+                      : ""));
     }
   }
 

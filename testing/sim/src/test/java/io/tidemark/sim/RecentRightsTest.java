@@ -8,6 +8,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.replica.answer.ReadRights;
 import java.util.List;
@@ -66,7 +67,7 @@ class RecentRightsTest {
   }
 
   @Test
-  void inAnOutageOnlyOperatorsAndAdministratorsOnTheNodesOwnMachineRead() {
+  void inAnOutageOnlyOperatorsAndAdministratorsWhoOwnTheNodesMachineRead() {
     s.isolate(follower);
     s.run(ofSeconds(60));
 
@@ -76,10 +77,21 @@ class RecentRightsTest {
     assertThat(ALL).filteredOn(role -> reads(new Visitor(role, false))).isEmpty();
   }
 
-  private record Visitor(Principal principal, String serial, boolean isLocal)
+  @Test
+  @KnownIssue(
+      value = "A cut-off node shows data to a revoked identity for 10 s",
+      failsWith = "served after a commit that it missed")
+  void aCutOffNodeServesNobodyOnceARevocationCanHaveCommitted() {
+    s.isolate(follower);
+    s.commit(leader);
+
+    assertThat(served(follower)).as("served after a commit that it missed").isEmpty();
+  }
+
+  private record Visitor(Principal principal, String serial, boolean ownsTheMachine)
       implements CertifiedCaller {
-    Visitor(Role role, boolean isLocal) {
-      this(new Principal("visitor", role), "01", isLocal);
+    Visitor(Role role, boolean ownsTheMachine) {
+      this(new Principal("visitor", role), "01", ownsTheMachine);
     }
   }
 

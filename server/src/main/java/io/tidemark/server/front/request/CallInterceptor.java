@@ -1,5 +1,6 @@
 package io.tidemark.server.front.request;
 
+import com.google.common.base.Suppliers;
 import com.linecorp.armeria.common.ExchangeType;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
@@ -20,6 +21,7 @@ import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -206,13 +208,14 @@ public final class CallInterceptor {
   private Caller identify(ServiceRequestContext context) {
     try {
       Identity identity = tls.identify(Objects.requireNonNull(context.sslSession()));
+      InetSocketAddress from = context.remoteAddress();
+      InetSocketAddress to = context.localAddress();
       return new Caller(
           identity.principal(),
           identity.serial(),
           identity.expiry().toEpochMilli(),
           admission.account(identity.principal()),
-          Caller.staysOnOneMachine(
-              context.remoteAddress().getAddress(), context.localAddress().getAddress()));
+          Suppliers.memoize(() -> LocalSockets.isOwners(from, to)));
     } catch (SSLPeerUnverifiedException e) {
       throw TidemarkException.forbidden(String.valueOf(e.getMessage()));
     }

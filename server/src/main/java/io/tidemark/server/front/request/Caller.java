@@ -4,6 +4,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.server.front.admission.IdentityBudget;
 import java.net.InetAddress;
+import java.util.function.Supplier;
 
 /**
  * A caller, with its account on this node.
@@ -11,11 +12,20 @@ import java.net.InetAddress;
  * @param expiryMillis when the certificate runs out, which a connection may outlive
  */
 public record Caller(
-    Principal principal, String serial, long expiryMillis, IdentityBudget account, boolean isLocal)
+    Principal principal,
+    String serial,
+    long expiryMillis,
+    IdentityBudget account,
+    Supplier<Boolean> isOwner)
     implements CertifiedCaller {
   /** A caller on another machine. */
   public Caller(Principal principal, String serial, long expiryMillis, IdentityBudget account) {
-    this(principal, serial, expiryMillis, account, false);
+    this(principal, serial, expiryMillis, account, () -> false);
+  }
+
+  @Override
+  public boolean ownsTheMachine() {
+    return isOwner.get();
   }
 
   /** Whether a connection between these addresses stays on one machine. */

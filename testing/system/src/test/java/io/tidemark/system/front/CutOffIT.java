@@ -21,6 +21,7 @@ import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
+import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
 import io.tidemark.wire.v1.View;
@@ -393,6 +394,25 @@ class CutOffIT {
 
     assertThat(result.output()).contains("nothing was done");
     assertThat(result.exitCode()).isOne();
+  }
+
+  @Test
+  void theWaitAfterARevocationOutlastsACutOffNodesRights(Rig rig) throws Exception {
+    String apart = rig.follower();
+    Https bank = rig.https(apart, rig.member("waited-out"));
+    String read = "/v1/kv/notices/waited-out/k?view=committed";
+    var _ = Https.withRecentRights(() -> bank.get(read));
+    rig.cluster.network().partition(List.of(apart));
+    // The wait allows for the default lease, and this cluster's is longer.
+    await()
+        .atMost(PATIENCE)
+        .until(
+            () -> rig.cluster.nodes().status(apart).filter(own -> !own.getHasLease()).isPresent());
+
+    rig.cluster.nodes().revoke(RevokeRequest.newBuilder().setName("waited-out").build());
+    rig.cluster.nodes().awaitRightsEverywhere();
+
+    assertThat(bank.get(read)).matches(Answer::lacksRecentRights);
   }
 
   @Test

@@ -71,7 +71,9 @@ class FailoverIT {
     shell.ok("tidemark failover --dir c b --yes");
     nodes.get("a-1").close();
 
-    assertThat(shell.ok(policy + " --after pinned")).contains("witness b-1").doesNotContain("witness a-1");
+    assertThat(shell.ok(policy + " --after pinned"))
+        .contains("witness b-1")
+        .doesNotContain("witness a-1");
   }
 
   @Test
