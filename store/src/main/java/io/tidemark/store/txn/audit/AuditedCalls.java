@@ -1,48 +1,96 @@
 package io.tidemark.store.txn.audit;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.Names;
 import io.tidemark.store.StoredTable;
+import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.StoredTransaction;
+import io.tidemark.store.window.StoredKey;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 
-/** Gives a call its row in the audit trail. The two commit together, or not at all. */
+/** Gives a write its row in the audit trail. The two commit together, or not at all. */
 public final class AuditedCalls {
+  /** More than fit into an act's details. */
+  private static final int MOST_LISTED_KEYS = 256;
+
+  private record Written(String table, String key) {}
+
+  private record Writes(int count, List<Written> keys) {}
+
   private AuditedCalls() {}
 
   /**
-   * Takes the request of an administrator or operator, and adds the row if it is a call that
-   * changed something. The server's own procedures can do that without a write, as by advancing the
-   * time.
+   * Takes the request of an administrator or operator, and adds the row if it changed something.
+   * The server's own procedures can do that without a write, as by advancing the time. It reads
+   * nothing, so the row causes no conflict.
+   *
+   * @param put adds a row that does not count against the transaction's limits
    */
   public static void record(
-      Request request, long millis, boolean hasWritten, StoredTransaction tx) {
-    if (!(request.operation() instanceof Operation.Call call)
-        || !request.isFromClient()
-        || !tx.catalog().isAudited(call.procedure())
-        || !(hasWritten || call.procedure().startsWith("sys."))) {
+      Request request,
+      long millis,
+      boolean hasWritten,
+      StoredTransaction tx,
+      BiConsumer<StoredKey, byte[]> put) {
+    if (!request.isFromClient()) {
       return;
     }
-    var act =
-        Act.of(
-            Instant.ofEpochMilli(millis),
-            request.caller(),
-            request.serial(),
-            null,
-            call.procedure(),
-            call.arguments());
-    Bytes row = Json.write(act);
-    Bytes distinct = row.concat(requireNonNullElse(request.requestId(), Bytes.EMPTY));
-    long unique = Hashing.farmHashFingerprint64().hashBytes(distinct.array()).asLong();
-    // Equal calls in one millisecond meet here, and the later one runs again.
-    while (tx.get(Act.TABLE, Bytes.utf8(act.key(unique))) != null) {
-      unique++;
+    Instant at = Instant.ofEpochMilli(millis);
+    if (request.operation() instanceof Operation.Call(String procedure, Bytes arguments)
+        && tx.catalog().isAudited(procedure)
+        && (hasWritten || procedure.startsWith("sys."))) {
+      store(actOf(request, at, procedure, arguments), tx.requestId(), put);
+    } else if (request.operation() instanceof Operation.Commit commit && hasWritten) {
+      List<Mutation> all = commit.mutations();
+      List<Mutation> owned = all.stream().filter(AuditedCalls::mayBeAMembers).toList();
+      if (!owned.isEmpty()) {
+        store(actOf(request, at, "write", keysOf(owned)), tx.requestId(), put);
+      }
+      // Rows stay for good, so an administrator's everyday traffic shares one for each minute.
+      if (owned.size() < all.size()) {
+        Instant minute = at.truncatedTo(ChronoUnit.MINUTES);
+        store(actOf(request, minute, "writes", tablesOf(all)), Bytes.EMPTY, put);
+      }
     }
-    tx.set(new StoredTable(Act.TABLE).key(Bytes.utf8(act.key(unique))), row.array());
+  }
+
+  private static boolean mayBeAMembers(Mutation write) {
+    String key = write.key().asUtf8();
+    int slash = key.indexOf('/');
+    return slash > 0 && Names.isValid(key.substring(0, slash));
+  }
+
+  private static Bytes keysOf(List<Mutation> writes) {
+    return Json.write(
+        new Writes(
+            writes.size(),
+            writes.stream()
+                .limit(MOST_LISTED_KEYS)
+                .map(each -> new Written(each.table(), each.key().asUtf8()))
+                .toList()));
+  }
+
+  private static Bytes tablesOf(List<Mutation> writes) {
+    return Json.write(
+        Map.of("tables", writes.stream().map(Mutation::table).distinct().sorted().toList()));
+  }
+
+  private static Act actOf(Request request, Instant at, String name, Bytes details) {
+    return Act.of(at, request.caller(), request.serial(), null, name, details);
+  }
+
+  /** Equal acts share a row unless {@code distinction} tells them apart. */
+  private static void store(Act act, Bytes distinction, BiConsumer<StoredKey, byte[]> put) {
+    Bytes row = Json.write(act);
+    long unique = Hashing.sha256().hashBytes(row.concat(distinction).array()).asLong();
+    put.accept(new StoredTable(Act.TABLE).key(Bytes.utf8(act.key(unique))), row.array());
   }
 }

@@ -434,7 +434,12 @@ public final class Preparer {
     try {
       Result result = perform(request.operation(), context, snapshot, kind);
       if (request.caller().role().runsTheCluster()) {
-        AuditedCalls.record(request, attempt.millis, context.readWriteSet().hasWrites(), context);
+        AuditedCalls.record(
+            request,
+            attempt.millis,
+            context.readWriteSet().hasWrites(),
+            context,
+            context.readWriteSet()::setBeyondLimits);
       }
       if (record.refusalToWrite(context.readWriteSet().hasWrites())
           instanceof Outcome.Refused refused) {

@@ -328,6 +328,15 @@ final class ReadWriteSet implements StoredReader {
     set(access(key), value, fetchPrior);
   }
 
+  /** Puts a row of the store's own at the end of a run, which may have used up its limits. */
+  void setBeyondLimits(StoredKey key, byte[] value) {
+    KeyAccess access = access(key);
+    keysWritten++;
+    bytesWritten += key.bytes().length + value.length;
+    access.set(value);
+    fetchLater(access);
+  }
+
   private void set(KeyAccess access, byte @Nullable [] value, boolean fetchPrior) {
     if (access.hasAdd()) {
       // The add is about to be overwritten, so this is the last moment to check its bound.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Principal;
@@ -24,10 +25,12 @@ import io.tidemark.store.txn.Operation.Read;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
+import io.tidemark.store.txn.audit.Act;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.sequence.Leader.Reply;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -265,6 +268,43 @@ class RequestsTest {
     leader.store.commit(leader.store.head());
     leader.store.drain();
     assertThat(leader.execute(call("add", 1)).applied().id()).isEqualTo(new TxId(1, 101));
+  }
+
+  @Test
+  void anAdministratorsEqualWritesToAMembersKeyAreEachAnActAndDoNotConflict() {
+    Request write = byAnAdministrator(List.of(put("plain", KEY)));
+    Prepared<Reply> late = leader.prepare(write);
+
+    leader.execute(write).applied();
+    leader.submit(late).applied();
+
+    assertThat(acts())
+        .hasSize(2)
+        .allSatisfy(act -> assertThat(act.details()).contains("plain", "ann/a"));
+  }
+
+  @Test
+  void itsOtherWritesShareOneActWhichTakesNothingFromTheirLimits() {
+    List<Mutation> most = new ArrayList<>();
+    times(Limits.TRANSACTION_KEYS, key -> most.add(put("plain", key)));
+
+    leader.execute(byAnAdministrator(most)).applied();
+    leader.execute(byAnAdministrator(most.subList(0, 1))).applied();
+
+    assertThat(acts()).map(Act::details).containsExactly("{\"tables\":[\"plain\"]}");
+  }
+
+  private static Request byAnAdministrator(List<Mutation> writes) {
+    return Request.of(new Principal("boss", Role.ADMIN), new Commit(List.of(), List.of(), writes))
+        .certified("01");
+  }
+
+  private List<Act> acts() {
+    try (var state = leader.store.snapshot()) {
+      return state.scan(Act.TABLE, KeyRange.ALL, 10).stream()
+          .map(row -> Json.readStored(row.value(), Act.class))
+          .toList();
+    }
   }
 
   private static void times(int count, Consumer<Bytes> action) {

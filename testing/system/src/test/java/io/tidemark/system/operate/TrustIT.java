@@ -103,6 +103,7 @@ class TrustIT {
             "admin backup",
             "admin key_wrap",
             "admin key_rotate",
+            "admin writes",
             "admin backup",
             "eve export");
     for (JsonNode act : trail) {
