@@ -190,7 +190,7 @@ public final class ExportCommand extends ClientCommand {
       if (namesCluster() || signatures.namesAuthority()) {
         signers.requireOwn(manifest.scope().cluster());
       }
-      signed = manifest.provenanceIn(folder, signers);
+      signed = manifest.provenanceIn(folder, signers.about(manifest.scope().cluster()));
     } catch (IOException e) {
       faults.add(Manifest.FILE + ": " + e.getMessage());
     }

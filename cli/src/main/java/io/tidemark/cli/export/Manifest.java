@@ -120,7 +120,10 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
     }
     try (InputStream in = Files.newInputStream(folder.resolve(SIGNATURE))) {
       Bytes note = Bytes.wrap(in.readNBytes(HeadNote.MAX_BYTES + 1));
-      return signers.verify(scope.cluster, note, Provenance.statementOf(ACT, report()));
+      String statement = Provenance.statementOf(ACT, report());
+      Provenance found = signers.verifyFile(scope.cluster, note, statement);
+      signers.noteSeen(statement);
+      return found;
     }
   }
 

@@ -88,9 +88,10 @@ public final class BackupCommand extends ClientCommand {
     }
     caFile().ifPresent(keys::lookBeside);
     var judge =
-        new BackupJudge(
+        BackupJudge.forACheck(
             signatures.signers(caFile()), namesCluster() || signatures.namesAuthority());
     StateDigest state = check ? verify(file, judge) : save(judge);
+    judge.noteSeen();
     BackupKeys.Found key = keys.used();
     var saved =
         new Saved(

@@ -20,6 +20,7 @@ import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Pem;
 import io.tidemark.server.identity.SigningRequest;
+import io.tidemark.server.provenance.SignatureRecord;
 import io.tidemark.wire.v1.RevokeRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -210,6 +211,10 @@ public final class CertCommand {
     Unfinished.after(
         "it is revoked",
         () -> {
+          if (target.name.isEmpty()) { // With --force, the register may not know it.
+            SignatureRecord.beside(Path.of(folder.cluster().ca()))
+                .noteRevoked(List.of(Identity.parseSerial(target.serial)));
+          }
           ClusterFolder.open(folder.path())
               .noteRevoked(
                   target.name.isEmpty()

@@ -4,6 +4,7 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Principal;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.server.provenance.SignatureRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +77,10 @@ final class Register {
         Files.createDirectories(certs.resolve(state.word))
             .resolve(Identity.read(file).serial() + ".pem");
     Files.copy(file, copy, StandardCopyOption.REPLACE_EXISTING);
+    if (state == State.REVOKED) {
+      SignatureRecord.beside(Path.of(cluster.ca()))
+          .noteRevoked(List.of(Identity.read(file).serial()));
+    }
   }
 
   private List<Path> files(State state) throws IOException {

@@ -10,6 +10,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
@@ -18,6 +19,8 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.identity.Identity;
+import io.tidemark.server.provenance.SignatureRecord;
+import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
@@ -174,14 +177,20 @@ public abstract class ClientCommand implements Callable<Integer> {
         return;
       }
       Path folder = connection.folder.path();
-      List<String> keys =
-          client().scan(Table.REVOKED.name(), KeyRange.ALL, View.COMMITTED).stream()
-              .map(row -> row.key().asUtf8())
-              .toList();
+      List<Row> rows =
+          client().scan(Table.REVOKED.name(), KeyRange.ALL, View.COMMITTED).stream().toList();
+      List<String> keys = rows.stream().map(row -> row.key().asUtf8()).toList();
       // A later incarnation has revoked this folder's own nodes.
       if (!ClusterFolder.notedIn(folder).containsAll(keys)
           && client().admin().status().getIncarnation()
               == connection.folder.cluster().incarnation()) {
+        // A restore revokes all of its parent's nodes, with no suspicion of what they signed.
+        SignatureRecord.beside(Path.of(connection.folder.cluster().ca()))
+            .noteRevoked(
+                rows.stream()
+                    .filter(row -> !row.value().equals(Hindsight.BY_RESTORE))
+                    .map(row -> row.key().asUtf8())
+                    .toList());
         ClusterFolder.noteRevoked(folder, keys);
       }
     } catch (IOException | TidemarkException e) {

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What is known here about who signs for a cluster, and since when. Thread-safe.
  *
- * <p>A signature stays good after its certificate has expired or was revoked. Every rotation ends
- * in a revocation, and must not cost the backups that were made before it.
+ * <p>A signature stays good after its certificate has expired. Every rotation ends in a revocation,
+ * which must not cost the archive, or the files that the {@link SignatureRecord} has seen.
  */
 public final class Signers {
   /**
@@ -93,6 +93,7 @@ public final class Signers {
     if (!former.isEmpty()) {
       Files.writeString(caFile.resolveSibling(FORMER), former);
     }
+    SignatureRecord.beside(parentCaFile).copyTo(SignatureRecord.beside(caFile));
     SignedSince since = SignedSince.beside(parentCaFile);
     if (since != null) {
       since.noteBeside(caFile);
@@ -102,6 +103,11 @@ public final class Signers {
   /** The same, where the operator may have vouched for whatever lacks a signature. */
   public Signers takingUnsigned(boolean isVouchedFor) {
     return new Signers(caFile, cluster, authorities, since, isVouchedFor);
+  }
+
+  /** These, if they are that cluster's. Another cluster's folder says nothing about a file. */
+  public Signers about(String claimed) {
+    return claimed.equals(cluster) ? this : UNKNOWN.takingUnsigned(takesUnsigned);
   }
 
   /** Whether the cluster is known to have left release 0.2.0 for good. */
@@ -124,11 +130,12 @@ public final class Signers {
 
   /**
    * Refuses an unsigned file, if the cluster that it claims has always signed, or the reader's has
-   * begun to. The version that it claims counts for nothing, since a forger chooses that.
+   * begun to, or the reader cannot know. The version that it claims counts for nothing, since a
+   * forger chooses that.
    */
   public void judgeUnsigned(String claimed) throws IOException {
     refuseUnsignedIf(CertificateAuthority.namesAKey(claimed));
-    if (since != null && !hasAlwaysSigned() && !takesUnsigned) {
+    if ((caFile == null || (since != null && !hasAlwaysSigned())) && !takesUnsigned) {
       throw new IOException(
           "it has no signature, so it was made before the upgrade to release 0.3.0 or later, or was changed. If you know that it is that old, give --unsigned");
     }
@@ -152,6 +159,34 @@ public final class Signers {
     if (wasSigning && !takesUnsigned) {
       throw new IOException(
           "it has no signature, though its cluster signed everything by then, so it was changed. To vouch for it yourself, give --unsigned");
+    }
+  }
+
+  /**
+   * Like {@link #verify}, for a backup or an export, whose signer must also be in good standing.
+   */
+  public Provenance verifyFile(String claimed, Bytes note, String statement) throws IOException {
+    Provenance found = verify(claimed, note, statement);
+    if (takesUnsigned) {
+      return found;
+    }
+    if (caFile == null && found.unknownAuthority() != null) {
+      throw new IOException(
+          "nothing here shows that its signer's authority, with SHA-256 %s, is that of cluster %s. Give --dir or --authority"
+              .formatted(found.unknownAuthority(), Bytes.utf8(claimed)));
+    }
+    if (caFile != null && SignatureRecord.beside(caFile).doubts(found.certificate(), statement)) {
+      throw new IOException(
+          "it is signed with certificate %s of %s, which was revoked before the cluster's folder saw this file. To vouch for it yourself, give --unsigned"
+              .formatted(found.certificate(), found.node()));
+    }
+    return found;
+  }
+
+  /** Lets a file that has just been verified outlast the revocation of its signer. */
+  public void noteSeen(String statement) throws IOException {
+    if (caFile != null && !takesUnsigned) {
+      SignatureRecord.beside(caFile).noteSeen(statement);
     }
   }
 

@@ -2,12 +2,10 @@ package io.tidemark.server.provenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Pem;
@@ -112,25 +110,37 @@ class EditedBackupTest {
   }
 
   @Test
-  @KnownIssue(value = "A revoked node's key can sign a false backup", failsWith = "the refusal")
   void aBackupThatAStolenKeySignsAfterItsRevocationIsRefused() throws IOException {
-    String serial = judge(signed(cluster, 2500, node::sign), Signers.UNKNOWN).certificate();
-    Files.writeString(folder.resolve("revoked"), serial);
-    Signers signers = SigningNode.signersIn(folder, authority);
+    Path caFile = folder.resolve("ca.pem");
+    BackupJudge early =
+        read(signed(cluster, 2500, node::sign), SigningNode.signersIn(folder, authority));
+    early.noteSeen();
+    SignatureRecord.beside(caFile).noteRevoked(List.of(early.provenance().certificate()));
+    Path next = Files.createDirectory(folder.resolve("next"));
+    Signers.handOn(caFile, Files.copy(caFile, next.resolve("ca.pem")));
 
-    assertThat(catchIOException(() -> judge(signed(cluster, 7500, node::sign), signers)))
-        .as("the refusal")
-        .isNotNull();
+    for (Path each : List.of(folder, next)) {
+      Signers signers = SigningNode.signersIn(each, authority);
+      assertThatThrownBy(() -> judge(signed(cluster, 7500, node::sign), signers))
+          .hasMessageContaining("was revoked");
+      assertThat(judge(signed(cluster, 2500, node::sign), signers)).isNotNull();
+      assertThat(judge(signed(cluster, 7500, node::sign), signers.takingUnsigned(true)))
+          .isNotNull();
+    }
   }
 
   @Test
-  @KnownIssue(
-      value = "With no folder, an upgraded cluster's edited backup passes for an old one",
-      failsWith = "the refusal")
   void aBackupWhoseSignatureWasRemovedIsRefusedWithNoFolder() {
-    assertThat(catchIOException(() -> judge(unsigned("tm-0123456789ab"), Signers.UNKNOWN)))
-        .as("the refusal")
-        .isNotNull();
+    assertThatThrownBy(() -> judge(unsigned("tm-0123456789ab"), Signers.UNKNOWN))
+        .hasMessageContaining("has no signature");
+  }
+
+  @Test
+  void soIsOneThatWasSignedAgainUnderTheForgersAuthority() {
+    Attestor forger = SigningNode.under(CertificateAuthority.create("tm-0123456789ab"), Role.NODE);
+
+    assertThatThrownBy(() -> judge(signed("tm-0123456789ab", 7500, forger::sign), Signers.UNKNOWN))
+        .hasMessageContaining("--authority");
   }
 
   private Signers upgradedAt(TxId id, CertificateAuthority old) throws IOException {
@@ -149,6 +159,10 @@ class EditedBackupTest {
   }
 
   private static Provenance judge(Backup backup, Signers signers) throws IOException {
+    return read(backup, signers).provenance();
+  }
+
+  private static BackupJudge read(Backup backup, Signers signers) throws IOException {
     var bytes = new ByteArrayOutputStream();
     try (backup) {
       for (Bytes frame = backup.next(); frame != null; frame = backup.next()) {
@@ -157,7 +171,7 @@ class EditedBackupTest {
     }
     var judge = new BackupJudge(signers, false);
     var _ = new Restore(new ByteArrayInputStream(bytes.toByteArray()), judge).verify();
-    return judge.provenance();
+    return judge;
   }
 
   private static Backup signed(String cluster, long amount, Function<String, Bytes> signer) {
