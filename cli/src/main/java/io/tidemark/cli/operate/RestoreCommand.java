@@ -156,7 +156,8 @@ public final class RestoreCommand implements Callable<Integer> {
     LoopbackOrder order = LoopbackOrder.around(files.getLast());
     order.withdraw();
     try {
-      Hindsight since = noted.plus(succession.check(files.getLast(), config, archive));
+      Hindsight since =
+          noted.plus(succession.check(files.getLast(), config, archive, signers(config)));
       Restoration done =
           archive == null ? fromBackup(config, since) : fromArchive(archive, config, since);
       String source = archive == null ? files.getFirst().toString() : archive.toString();

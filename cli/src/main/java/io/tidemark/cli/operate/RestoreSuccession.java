@@ -1,17 +1,21 @@
 package io.tidemark.cli.operate;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.Heir;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.archive.Succession;
+import io.tidemark.server.archive.UnsignedRevocations;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.provenance.Signers;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.server.transfer.Restoration.Hindsight;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +56,8 @@ final class RestoreSuccession {
    * Reads the archive that is restored from, the new cluster's and the old one's. It refuses a
    * take-over that cannot succeed, before the restore has taken hours.
    */
-  Hindsight check(Path configFile, NodeConfig config, @Nullable URI source) throws IOException {
+  Hindsight check(Path configFile, NodeConfig config, @Nullable URI source, Signers signers)
+      throws IOException {
     ArchiveConfig own = config.archive();
     if (own == null || config.incarnation() == 0) {
       if (takesOver) {
@@ -84,7 +89,7 @@ final class RestoreSuccession {
     places.addAll(parents);
     Hindsight known = Hindsight.NONE;
     for (URI place : places) {
-      known = known.plus(heir.visit(place, archive -> read(archive, config)));
+      known = known.plus(heir.visit(place, archive -> read(archive, config, signers)));
     }
     return known;
   }
@@ -106,13 +111,18 @@ final class RestoreSuccession {
     }
   }
 
-  private Hindsight read(Archive archive, NodeConfig config) throws IOException {
+  private Hindsight read(Archive archive, NodeConfig config, Signers signers) throws IOException {
     Succession succession = Succession.of(archive);
     if (takesOver) {
       succession.requireMayTakeOver();
     }
     Restoration.requireSuccessor(config, succession.highestTermInUse());
-    return new Hindsight(archive.revocations(), succession.forkedTerm(), succession.highestTerm());
+    Map<Bytes, Bytes> revoked = archive.revocations();
+    return new Hindsight(
+        revoked,
+        succession.forkedTerm(),
+        succession.highestTerm(),
+        UnsignedRevocations.among(revoked.keySet(), archive, signers));
   }
 
   /** Records a finished restore in the archive, unless it is a rehearsal. Returns what to print. */

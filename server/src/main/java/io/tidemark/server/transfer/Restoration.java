@@ -1,5 +1,6 @@
 package io.tidemark.server.transfer;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -72,19 +73,36 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
    * @param revoked rows of the table of revocations
    * @param forkedTerm the last term in which the old history was seen to have forked, or 0
    * @param highestTerm the highest term that any cluster of this ID is known to have had, or 0
+   * @param doubtful the keys of those rows for which nobody vouches, and where each was found
    */
-  public record Hindsight(Map<Bytes, Bytes> revoked, long forkedTerm, long highestTerm) {
+  public record Hindsight(
+      Map<Bytes, Bytes> revoked, long forkedTerm, long highestTerm, Map<Bytes, String> doubtful) {
     public static final Hindsight NONE = new Hindsight(Map.of(), 0, 0);
 
     /** The value of a revocation that a restore has taken from the cluster's folder. */
     public static final Bytes BY_RESTORE = Bytes.utf8("init");
 
+    /** With no revocation in doubt. */
+    public Hindsight(Map<Bytes, Bytes> revoked, long forkedTerm, long highestTerm) {
+      this(revoked, forkedTerm, highestTerm, Map.of());
+    }
+
     /** All that either of the two knows. */
     public Hindsight plus(Hindsight more) {
       var all = new TreeMap<>(revoked);
       all.putAll(more.revoked);
+      var inDoubt = new TreeMap<>(doubtful);
+      inDoubt.putAll(more.doubtful);
+      inDoubt.keySet().removeIf(key -> vouchesFor(key) || more.vouchesFor(key));
       return new Hindsight(
-          all, Math.max(forkedTerm, more.forkedTerm), Math.max(highestTerm, more.highestTerm));
+          all,
+          Math.max(forkedTerm, more.forkedTerm),
+          Math.max(highestTerm, more.highestTerm),
+          inDoubt);
+    }
+
+    private boolean vouchesFor(Bytes key) {
+      return revoked.containsKey(key) && !doubtful.containsKey(key);
     }
   }
 
@@ -166,8 +184,9 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
       try (var engine = RocksEngine.open(data.enginePath(), options)) {
         TermHistory terms = loader.load(engine);
         try (View state = engine.view()) {
-          requireUnrevokedMembers(
-              config, key -> state.get(Space.of(Table.REVOKED).key(key)) != null);
+          Predicate<Bytes> isRevoked = key -> state.get(Space.of(Table.REVOKED).key(key)) != null;
+          requireUnrevokedMembers(config, isRevoked);
+          requireNoneInDoubt(Maps.filterKeys(since.doubtful(), key -> !isRevoked.test(key)));
         }
         restored = engine.position();
         Optional<Horizon> horizon = horizonPastLostFiles(engine);
@@ -203,6 +222,17 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
                 .formatted(lost.getLast().after()));
       }
       return horizon;
+    }
+  }
+
+  /** A forged revocation would shut a bank out for good, and a dropped one would let a thief in. */
+  private static void requireNoneInDoubt(Map<Bytes, String> keys) throws IOException {
+    if (!keys.isEmpty()) {
+      throw new IOException(
+          ("the archive revokes %s, which no node has signed, as none did before release 0.4.0. Add each"
+                  + " real one as a line to the file 'revoked' beside node.toml. For a forged one,"
+                  + " delete the object and its twin")
+              .formatted(keys));
     }
   }
 

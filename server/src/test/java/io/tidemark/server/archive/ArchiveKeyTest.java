@@ -2,15 +2,19 @@ package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.SignedHead;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
+import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.keys.Keyring;
+import io.tidemark.server.provenance.SignatureRecord;
 import io.tidemark.server.provenance.SignedSince;
 import io.tidemark.server.provenance.SigningNode;
 import io.tidemark.store.engine.MemoryEngine;
@@ -194,15 +198,33 @@ class ArchiveKeyTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A restore applies a revocation that a holder of the archive's key has added",
-      failsWith = "the revoked")
-  void aRestoreAppliesNoRevocationThatNoNodeMade() throws IOException {
-    under(first).putRevocation(Bytes.utf8("south"), Bytes.EMPTY);
+  void aRestoreDoubtsARevocationThatNoNodeMade() throws IOException {
+    asANodeOf(authority).putRevocation(Bytes.utf8("north"), Bytes.EMPTY);
+    Archive bare = under(first);
+    bare.putRevocation(Bytes.utf8("south"), Bytes.EMPTY);
 
-    assertThat(under(first).checkedBy(SigningNode.signersIn(folder, authority)).revocations())
-        .as("the revoked")
-        .isEmpty();
+    assertThat(
+            UnsignedRevocations.among(
+                bare.revocations().keySet(), bare, SigningNode.signersIn(folder, authority)))
+        .containsOnlyKeys(Bytes.utf8("south"));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A revoked node's key can sign an object of the archive",
+      failsWith = "the refusal")
+  void anObjectThatAStolenKeySignsAfterItsRevocationIsRefused() throws IOException {
+    Archive thief = asANodeOf(authority);
+    thief.put(chunk, PAID);
+    SignatureRecord.beside(folder.resolve("ca.pem"))
+        .noteRevoked(
+            List.of(HeadVerifier.serialOf(SignedHead.parse(thief.contentOf(chunk).note()))));
+    Archive restore = under(first).checkedBy(SigningNode.signersIn(folder, authority));
+    assertThat(restore.get(chunk)).as("what it signed in time").isEqualTo(PAID);
+
+    thief.put(chunk, EDITED);
+
+    assertThat(catchIOException(() -> restore.get(chunk))).as("the refusal").isNotNull();
   }
 
   @Test

@@ -193,14 +193,35 @@ class RestorationTest {
                     false))
         .hasMessageContaining("n2 was revoked by name");
 
+    assertThatThrownBy(() -> restore(backupThatRevokes(key), "n1"))
+        .hasMessageContaining("n2 was revoked by name");
+  }
+
+  @Test
+  void aRestoreAppliesNoUnsignedRevocationUnlessTheStateOrTheFolderHasIt() throws IOException {
+    Bytes key = Bytes.utf8("name/south");
+    var archived = new Hindsight(Map.of(key, key), 0, 0, Map.of(key, "c/revoked/00"));
+    NodeConfig node = network.certified("n1");
+
+    assertThatThrownBy(
+            () ->
+                Restoration.run(
+                    new Restore(new ByteArrayInputStream(backup)), node, archived, false))
+        .hasMessageContainingAll("name/south", "c/revoked/00");
+
+    var later = new Restore(new ByteArrayInputStream(backupThatRevokes(key)));
+    assertThat(Restoration.run(later, node, archived, false).restored().seqno()).isOne();
+    assertThat(new Hindsight(Map.of(key, key), 0, 0).plus(archived).doubtful()).isEmpty();
+  }
+
+  private byte[] backupThatRevokes(Bytes key) throws IOException {
     var writer = new BatchWriter();
     writer.begin(7, 1, 0);
     writer.write(Space.of(Table.REVOKED).key(key), key.array());
     writer.endTransaction();
     var engine = new MemoryEngine();
     engine.apply(List.of(writer.seal()));
-    assertThatThrownBy(() -> restore(backupOf(engine), "n1"))
-        .hasMessageContaining("n2 was revoked by name");
+    return backupOf(engine);
   }
 
   @Test

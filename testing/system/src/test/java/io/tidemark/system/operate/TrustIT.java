@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.hash.Hashing;
+import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Json;
 import io.tidemark.lab.cluster.LocalCluster;
@@ -12,6 +13,7 @@ import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.keys.Volumes;
+import io.tidemark.server.provenance.SignatureRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -183,6 +185,20 @@ class TrustIT {
       List<JsonNode> restored = trailOf("next", "restore");
       assertThat(restored.subList(0, restored.size() - 1)).isEqualTo(trail);
     }
+  }
+
+  @Test
+  void aRevokedNodesBackupIsRestoredOnlyIfTheFolderHadSeenIt() throws IOException {
+    shell.ok("sh -c 'cp -r stale robbed && cp c/certs/backup.keyring robbed/certs'");
+    for (String node : List.of("a-1", "a-2", "a-3")) {
+      SignatureRecord.beside(folder.resolve("robbed/certs/ca.pem"))
+          .noteRevoked(List.of(ClusterFolder.open(folder.resolve("c")).serial(node)));
+    }
+    shell.ok("tidemark init --dir wary --from robbed --memory 256MiB b=127.0.0.1:" + Ports.find(3));
+
+    assertThat(shell.run("tidemark restore late wary/b-1/node.toml").output())
+        .contains("was revoked before");
+    shell.ok("tidemark restore early wary/b-1/node.toml");
   }
 
   private static List<JsonNode> trailOf(String cluster, String lastAct) throws IOException {
