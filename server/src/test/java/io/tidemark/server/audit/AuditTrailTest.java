@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.txn.audit.Act;
 import java.io.IOException;
@@ -50,6 +51,22 @@ class AuditTrailTest implements AuditTrail.Committer {
     start().commitEnded();
 
     assertThat(table.values()).containsExactly(actBy("ada").withOutcome(AuditTrail.INTERRUPTED));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "An act is not recorded if its node loses its disk first",
+      failsWith = "the trail")
+  void anActIsRecordedThoughItsNodeLosesItsDiskBeforeAMajorityIsBack(@TempDir Path emptyDisk) {
+    hasMajority = false;
+    AuditTrail trail = start();
+    assertThat(trail.end(trail.begin(actBy("ada")), "recovered")).isDone();
+
+    data = emptyDisk;
+    hasMajority = true;
+    start().commitEnded();
+
+    assertThat(table).as("the trail").hasSize(1);
   }
 
   @Test

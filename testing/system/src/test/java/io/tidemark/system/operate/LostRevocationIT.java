@@ -8,6 +8,7 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Nodes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.RecoverRequest;
@@ -51,6 +52,7 @@ class LostRevocationIT {
   private Shell.Result statusWhileClosed;
   private String tableOnceConfirmed = "";
   private List<String> answersToTheForgotten = List.of();
+  private List<String> answersToTheUnrecorded = List.of();
 
   /**
    * The folder knows of "leaver", and the first request of "named". "remembered" is left only in a
@@ -72,6 +74,7 @@ class LostRevocationIT {
       Await.until("the copy of the revocations", PATIENCE, () -> Files.exists(kept));
       byte[] remembered = Files.readAllBytes(kept);
       cluster.nodes().revoke(RevokeRequest.newBuilder().setName("forgotten").build());
+      cluster.nodes().revoke(RevokeRequest.newBuilder().setName("unrecorded").build());
       shell.eventually("tidemark cert revoke --dir c --name leaver", "revoked at");
       west = cluster.folder().serial("west-1");
       shell.eventually("tidemark cert revoke --dir c --serial " + west, "revoked at");
@@ -118,6 +121,7 @@ class LostRevocationIT {
       confirm(shell, cluster);
       tableOnceConfirmed = shell.ok(scan);
       answersToTheForgotten = answersTo(cluster, "forgotten");
+      answersToTheUnrecorded = answersTo(cluster, "unrecorded");
     }
   }
 
@@ -151,6 +155,17 @@ class LostRevocationIT {
         .allSatisfy(told -> assertThat(told).contains("UNAVAILABLE", CONFIRM));
     assertThat(tableOnceConfirmed).contains("name/forgotten").doesNotContain("lost/", "confirmed/");
     assertThat(answersToTheForgotten).hasSize(3).allMatch(told -> told.contains("is revoked"));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "With no archive, a recovery can lose a revocation",
+      failsWith = "what the revoked bank is told")
+  void aRevocationHoldsThoughNoDiskAndNoAdministratorRemembersIt() {
+    assertThat(answersToTheUnrecorded)
+        .as("what the revoked bank is told")
+        .hasSize(3)
+        .doesNotContain(SERVED);
   }
 
   @Test
