@@ -85,7 +85,7 @@ public final class LocalReplicaService implements ReplicaService {
 
   @Override
   public void requireRecentRights(Role role) {
-    if (!hasLease() || !replica.recency().isRecent(clock.getAsLong())) {
+    if (!replica.recency().isRecent(clock.getAsLong())) {
       throw TidemarkException.unavailable(
           "this node has not been up to date for %d s, and cannot tell who may read; ask another%s"
               .formatted(
