@@ -33,7 +33,7 @@ final class Standings {
   private static final long LOOK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A smaller cluster may have one voter, which rightly commits with no other node alive. */
-  private static final int LEAST_NODES = 0;
+  private static final int LEAST_NODES = 3;
 
   private static final class Standing {
     final String serial;
