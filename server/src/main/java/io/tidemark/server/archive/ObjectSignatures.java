@@ -70,7 +70,7 @@ record ObjectSignatures(
           throw new IOException("it was changed, as its name is not its hash");
         }
       } else if (!content.note().isEmpty()) {
-        var _ = signers.verifyFile(parts.group(1), content.note(), statementOf(name, plain));
+        var _ = signers.verify(parts.group(1), content.note(), statementOf(name, plain));
       } else if (plain.length > 0 || !EMPTY.matcher(name).matches()) {
         signers.judgeUnsigned(Long.parseLong(parts.group(2)), seqnoOf(name));
         signers.refuseUnsignedIf(attestor != null && attestor.wasSigningAt(seqnoOf(name)));
