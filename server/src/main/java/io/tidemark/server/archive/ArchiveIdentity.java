@@ -100,10 +100,6 @@ record ArchiveIdentity(List<Entry> records, List<Entry> unproved, List<Entry> do
     List<Entry> damaged = new ArrayList<>();
     for (Entry record : parse(names)) {
       try {
-        String name = record.nameIn(archive);
-        if (record.kind == Kind.TAKEOVER && archive.key().doubts(name, archive.contentOf(name))) {
-          continue;
-        }
         if (!names.contains(record.proofIn(archive))) {
           var _ = archive.get(record.nameIn(archive));
           unproved.add(record);

@@ -120,10 +120,6 @@ public final class ArchiveKey {
     return signatures.vouchesFor(name, content);
   }
 
-  boolean doubts(String name, Content content) {
-    return signatures.doubts(name, content);
-  }
-
   byte[] seal(String name, Content content) throws IOException {
     DataKey key = writing();
     boolean needsLabel = !content.note().isEmpty() || !key.id().equals(first().id());

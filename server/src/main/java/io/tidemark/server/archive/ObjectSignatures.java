@@ -31,8 +31,7 @@ record ObjectSignatures(
 
   private static final Pattern SIGNED = Pattern.compile("([^/]+)/([0-9]{15})/.*");
   private static final Pattern PIECE = Pattern.compile("[^/]+/[0-9]+/pieces/[^/]+/[0-9a-f]{64}");
-  private static final Pattern REVOCATION =
-      Pattern.compile("([^/]+)/(?:revoked/|identity/[0-9]+-takeover-).*");
+  private static final Pattern REVOCATION = Pattern.compile("([^/]+)/revoked/.*");
 
   /** Of these, only the names count. */
   private static final Pattern EMPTY = Pattern.compile("[^/]+/[0-9]+/(tokens|index|seen)/.*");
@@ -86,11 +85,6 @@ record ObjectSignatures(
           ? DamagedObjectException.forged(name, e)
           : new IOException(name + ": " + e.getMessage(), e);
     }
-  }
-
-  /** Whether signatures are checked, and this object has no good one. */
-  boolean doubts(String name, ArchiveKey.Content content) {
-    return signers != null && !vouchesFor(name, content);
   }
 
   /** Whether a node is shown to have stored a revocation. None that 0.3.0 stored is. */

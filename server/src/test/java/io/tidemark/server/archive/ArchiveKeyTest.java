@@ -259,15 +259,6 @@ class ArchiveKeyTest {
     assertThat(running.get(chunk)).isEqualTo(PAID);
   }
 
-  @Test
-  void aRealTakeOverUnderANewAuthorityStopsTheOldNodes() throws IOException {
-    Archive heir = asANodeOf(CertificateAuthority.create(authority.cluster())).in(5);
-    ArchiveIdentity.add(heir, ArchiveIdentity.Kind.TAKEOVER, "6-1.1", PAID);
-
-    assertThat(ArchiveIdentity.read(asANodeOf(authority)).all(ArchiveIdentity.Kind.TAKEOVER))
-        .hasSize(1);
-  }
-
   private Archive asANodeOf(CertificateAuthority issuer) throws IOException {
     var signatures =
         new ObjectSignatures(
