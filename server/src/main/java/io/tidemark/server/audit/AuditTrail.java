@@ -70,13 +70,9 @@ public final class AuditTrail {
               .formatted(act.by()),
           Duration.ofSeconds(1));
     }
-    if (!table.mayCommit()) {
-      throw TidemarkException.unavailable("no majority can record this act");
-    }
     String key = act.key(random.nextLong());
     waiting.put(key, act.withOutcome(INTERRUPTED));
-    CompletableFuture<?> announced = table.commit(Map.of(key + "/begun", act.withOutcome("begun")));
-    return new Begun(key, act, announced.thenRunAsync(this::save, thread));
+    return new Begun(key, act, CompletableFuture.runAsync(this::save, thread));
   }
 
   /** Forgets an act that was refused, and so did nothing. */
