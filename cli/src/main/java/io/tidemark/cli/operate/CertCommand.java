@@ -204,19 +204,6 @@ public final class CertCommand {
   void confirmRevocations(@Mixin AdminOption admin) throws IOException {
     try (var nodes = admin.connect(folder.cluster())) {
       System.out.println(nodes.confirmRevocations());
-    } catch (io.grpc.StatusRuntimeException e) {
-      var asked = java.util.regex.Pattern.compile("confirmer-[0-9a-f]+").matcher(e.toString());
-      if (!asked.find()) {
-        throw e;
-      }
-      Inventory cluster = folder.cluster();
-      var confirmer =
-          ClusterFolder.open(folder.path())
-              .authority()
-              .issue(new Principal(asked.group(), Role.ADMIN));
-      try (var nodes = new Nodes(() -> cluster, confirmer)) {
-        System.out.println(nodes.confirmRevocations());
-      }
     }
   }
 

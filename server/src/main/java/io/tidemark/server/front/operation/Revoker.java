@@ -40,12 +40,6 @@ public final class Revoker {
       throw TidemarkException.unavailable(
           "the known revocations are not all Committed yet; ask again");
     }
-    // Nobody can hold a certificate of this name from before the recovery.
-    String confirmer =
-        "confirmer-" + Integer.toHexString(revocations.owedConfirmations().hashCode());
-    if (!revocations.owedConfirmations().isEmpty() && !administrator.name().equals(confirmer)) {
-      throw TidemarkException.forbidden("the authority must certify " + confirmer + " for this");
-    }
     List<Mutation> rows =
         revocations.owedConfirmations().stream()
             .map(key -> Revocations.rowOf(key, administrator))
