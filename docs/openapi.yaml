@@ -455,7 +455,7 @@ paths:
         - {name: from, in: query, description: The `next` of the page before., schema: {type: integer}, example: 0}
         - name: notaries
           in: query
-          description: Identities, with commas between them, whose notaries must have signed too.
+          description: Identities, with commas between them, whose notaries must have signed too. With `NAME:KEY_ID`, only that key counts.
           schema: {type: string}
         - {name: notary_quorum, in: query, description: "How many of those are enough. 0 is all.", schema: {type: integer}, example: 0}
         - name: under

@@ -57,6 +57,6 @@ Those were not timed apart. A check is still 0.3 s slower.
 
 ## What is left
 
-- Whoever has a node's key, or the authority's, can sign anything. A revocation does not help: every rotation revokes a certificate, and must not void the backups made under it. A thief can also write an earlier head into the signature, so a forgery is, byte for byte, a file that the node could have made before the theft. Only a record kept elsewhere of which backups were taken could tell them apart.
-- Without an upgraded cluster's folder, a forgery that claims to be from before the upgrade passes as unsigned, with a warning. With it, [every unsigned file is refused](bugs/forged-backup-claims-to-be-old.md).
+- Whoever has a node's key, or the authority's, can sign anything. After a revocation, [the cluster's folder tells](bugs/revoked-key-signs-files.md) which backups and exports were signed in time.
+- A real file from before the upgrade [needs the operator's word](bugs/forged-backup-claims-to-be-old.md), since a forgery can claim to be one.
 - A holder of the archive's key can still delete objects, [add revocations](bugs/archived-revocation-can-be-edited.md), and forge the archive's identity. Reads of retired rows rely on the encryption, and `archive check` on the periods' committed hashes.

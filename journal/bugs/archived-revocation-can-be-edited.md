@@ -11,8 +11,9 @@ Kind: security. State: fixed.
 **Fix.** An object's name is a hash of whom it revokes, and every reader now checks that. An edited one is passed over for its twin, and nodes write it again. That also protects the unsigned ones of earlier releases.
 Nodes now sign revocations, and `sync` fails for an unsigned one that the cluster does not have.
 
-A restore still applies one that was added, since it cannot tell it from one of 0.3.0. That shuts somebody out and lets nobody in. No signature helps against whoever can delete both copies while no node runs; a bucket that refuses deletions does.
+A restore cannot tell one that was added from one of 0.3.0. To apply it may shut a bank out for good, and to drop it may let a thief in. So it takes an unsigned one only if the restored state or the cluster's folder has it too, and otherwise refuses and names it.
+A running node [still applies one](archive-key-forges-a-take-over.md). No signature helps against whoever can delete both copies while no node runs; a bucket that refuses deletions does.
 
-**Test.** `ArchiveKeyTest.aRevocationCannotBeTurnedOnAnotherAndOneThatNoNodeMadeFailsASync`.
+**Test.** `ArchiveKeyTest.aRevocationCannotBeTurnedOnAnotherAndOneThatNoNodeMadeFailsASync`, `ArchiveKeyTest.aRestoreDoubtsARevocationThatNoNodeMade` and `RestorationTest.aRestoreAppliesNoUnsignedRevocationUnlessTheStateOrTheFolderHasIt`.
 
-**Cost.** None to speak of.
+**Cost.** A real revocation that 0.3.0 archived after the restored point, and that the folder lacks, needs the operator's word. The restore says so only once it has loaded the state.

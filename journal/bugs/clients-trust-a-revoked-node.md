@@ -1,6 +1,6 @@
 # A revoked node could tell clients Committed
 
-Kind: security. State: fixed.
+Kind: security. State: open for a caller that knows of no other node.
 
 **Found by** a model reviewing the code at a67a63e. The journal admitted it.
 
@@ -30,8 +30,14 @@ The client now believes the outcome of a write only if another node has spoken t
 | **Send the write, and check at its answer** | Chosen. The pings and the request for a head go just ahead of the write, and a head is verified only if no other node has answered |
 | A head without the list of revocations | Any bank could fetch a fresh head for the revoked node |
 
+**Reads.** They were believed from a lone node, on the ground that the last survivor must serve them. That was a wrong guess, as it refuses a bank after 10 s anyway. The same check now covers every answer to a member or an auditor, and the opening of a feed, but not a node's own status.
+Operators and administrators keep what needs no majority. `SchedulingTest.aLoneNodesReadsAndStatusesAreBelievedOnlyIfItIsNotRevoked` covers it. The cost is that a bank's Java client gets no final status from a sole survivor after a minute.
+
+**A failed try.** Commit @Try asking for a second@ made the check whatever addresses a client has. `SchedulingTest.aRevokedNodeIsNotBelievedByAClientThatKnowsOfNoOther`, the known issue, then passed, and a cluster of one could confirm no write.
+A revocation changes neither the thief's key nor the caller's files. So a caller who hears only that node gets the very bytes that a sound cluster of one sends, and must believe both or neither. Only something that the caller brings can tell: more addresses, or a pinned policy.
+
 **What remains.** A client with fewer than three addresses, which has never met the sound cluster, cannot tell a revoked node from a cluster of one. The client pins no voters, so two stolen keys vouch for each other.
-Reads and statuses from a lone node are believed, since the last survivor must serve them. Plain HTTPS and gRPC clients do not check. A receipt under a pinned policy has none of these gaps.
+A lone node's refusals are believed. Plain HTTPS and gRPC clients do not check. A receipt under a pinned policy has none of these gaps.
 
 **Test.** `SchedulingTest.aRevokedNodeIsNotBelievedThoughItGreetsFirstAndAccusesTheRest`,
 `SessionIT.aSessionIsWelcomedAgainWhenACertificateIsRevoked`, and the end of `ReplacedMachineIT`. The first two were seen to

@@ -1,6 +1,6 @@
 # A cut-off node went on showing a revoked bank the data that it had
 
-Kind: security. State: fixed.
+Kind: security. State: open for the first 10 s.
 
 **Found by** a model reviewing the code at a67a63e. The manual admitted it.
 
@@ -33,4 +33,11 @@ before its revocation. Now the bound holds for every role, and the exception goe
 
 `RecentRightsTest.aCutOffNodeEndsUpServingNobodyWhoMayHaveBeenRevoked` failed until then.
 
-**What remains.** The 10 s: a bound of one lease would refuse committed reads in every election. A proxy on a node's machine makes all its clients look local.
+**Third fix.** A login was no second proof, since a revoked operator may still have one, and a proxy gives one to all its clients. The node now asks the kernel which user has opened the connection.
+Only root and the node's own user read in an outage, and both can read the data folder anyway. That needs no new header. `LocalSocketsTest` covers it.
+It costs one read of the kernel's table of sockets for each such connection in an outage, and the reader needs `sudo`.
+
+`cert revoke` now also returns only once every node has the revocation, or has stopped showing data (`CutOffIT.theWaitAfterARevocationOutlastsACutOffNodesRights`). While a node is down, that takes 11 s.
+
+**What remains.** The 10 s, which `RecentRightsTest.aCutOffNodeServesNobodyOnceARevocationCanHaveCommitted` shows. Commit @Try showing data only@ showed data only under a lease. That test still failed, since the others commit within the follower's lease.
+A node sees the same whether its last message is late or a revocation has committed behind a cut. So every node that answers from its own state has such a window, and only its length can be chosen. A linearizable read asks a majority, and has none.

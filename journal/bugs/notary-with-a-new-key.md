@@ -16,8 +16,8 @@ A node knows no notary's key, and counts their lines by name.
 
 ## The fix
 
-The client leaves out a notary whose line does not verify, and asks again. Over plain HTTPS, the caller must do the same itself.
+The client leaves out a notary whose line does not verify, and asks again. That left plain HTTPS and gRPC with the fault. There a request can now give each notary's key ID, and the node then counts no line under another key. A bare name still counts with any key, since the node knows none.
 
 ## The test
 
-`NotaryTest.aNotaryWithANewKeyDoesNotStandInForOneOfTheQuorum`.
+`NotaryTest.aNotaryWithANewKeyDoesNotStandInForOneOfTheQuorum` and `SharedHeadTest.aNotaryThatIsAskedForByItsKeyDoesNotCountWithAnother`.

@@ -1,6 +1,6 @@
 # `recover` let a revoked certificate back in
 
-Kind: security. State: fixed.
+Kind: security. State: open if every copy is lost.
 
 ## Who found it
 
@@ -64,3 +64,8 @@ The cost is one more command in a rare emergency, and a `revoke` that reports fa
 ## What remains
 
 If every copy is gone, only the administrator's own records can tell. An administrator whose own revocation is gone can confirm, as it could have run `recover`. That is an assumption in the guarantees.
+
+Commit @Try having the authority@ had the authority's key confirm instead. The node took the confirmation only from a certificate that was named after the recovery, which the command issued.
+`LostRevocationIT.aRevocationHoldsThoughNoDiskAndNoAdministratorRemembersIt`, the known issue, failed as before. The revoked administrator also kept every other right, such as to read and fund all accounts, and the API could no longer confirm. So it was taken out.
+
+With no archive, the remaining disks, the folder and any earlier backup have the same bytes whether or not the revocation was made. Whatever `recover` or `restore` then does, it does in both cases. It could shut the revoked one out only by shutting everybody out, which `init --new-authority` offers.

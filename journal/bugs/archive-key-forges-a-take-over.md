@@ -1,0 +1,20 @@
+# A holder of the archive's key can forge a take-over
+
+Kind: security. State: open.
+
+**Found by** a model that read what the journal admits. It was not shown on real nodes.
+
+**How it shows.** In a test, nodes take a record that was made with only the archive's key for a take-over, at which they stop.
+
+**Cause.** The records of an archive's identity are proved by that key alone.
+
+**A failed try.** Commit @Try obeying only@ had nodes pass over a take-over that no node of their authority had signed. The forgery then stopped nobody.
+Neither did a real take-over after `init --new-authority`, as a test in that commit shows. Two clusters would then both confirm payments, so the try turned a stop into lost data. It was taken out before `restore` was taught to sign.
+
+**Why no signature ends it.** The old authority could vouch for the new one. But whoever can write to the archive can still stop the cluster, by deleting the identity: nodes then keep their logs until the disks are full, and wait after a reboot.
+A node must stop when its archive contradicts it, since that is how it notices lost commits. A signature would delay the stop, and each real record that lacks one would cost commits.
+A forged stop loses nothing, and [deleting the record](../../docs/archive.md#rehearsals-and-take-overs) ends it.
+
+**Revocations.** A restore [refuses a forged one](archived-revocation-can-be-edited.md). A running node still applies it in a `recover`, and for 30 days after its cluster's take-over. It cannot tell it from one that a node of 0.3.0 has archived, and has nobody to ask. Nothing was tried for that.
+
+**Test.** `ArchiveKeyTest.aTakeOverThatNoNodeHasSignedStopsNobody`, which is expected to fail.
