@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
 import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.ArchiveWaiveRequest;
@@ -259,12 +260,30 @@ public final class Admin {
    * says who reported what, which is empty until every node is upgraded.
    */
   public String reportAct(String act, String details) {
-    var report = ReportActRequest.newBuilder().setAct(act).setDetails(details);
+    return send(Route.NEARBY, ReportActRequest.newBuilder().setAct(act).setDetails(details))
+        .getNote();
+  }
+
+  /** The same for an export. Nodes first read its rows too, which takes about as long again. */
+  public String reportExport(String details, Snapshot of, TxId recordAfter, TxId recordThrough) {
+    var report = ReportActRequest.newBuilder().setAct("export").setDetails(details);
+    report
+        .getRowsBuilder()
+        .setAt(Wire.version(of.version()))
+        .setRecordAfter(Wire.version(recordAfter))
+        .setRecordThrough(Wire.version(recordThrough));
+    AdminReply reply;
+    do {
+      reply = send(of.route(), report.clone());
+      report.getRowsBuilder().setProgress(reply.getProgress());
+    } while (!reply.getProgress().isEmpty());
+    return reply.getNote();
+  }
+
+  private AdminReply send(Route route, ReportActRequest.Builder report) {
     return dispatcher.call(
         new Query<>(
-            Route.NEARBY,
-            Request.newBuilder().setReportAct(report),
-            (reply, from) -> reply.getAdmin().getNote()));
+            route, Request.newBuilder().setReportAct(report), (reply, from) -> reply.getAdmin()));
   }
 
   /**

@@ -45,7 +45,7 @@ public final class Snapshot implements AutoCloseable {
     this.pin =
         dispatcher.await(
             dispatcher.submit(new Query<>(Route.NEARBY, open(), Snapshot::opened), timeout));
-    this.reads = new Reads(dispatcher, () -> Route.preferring(pin.node()));
+    this.reads = new Reads(dispatcher, this::route);
     dispatcher.later(RENEW_EVERY, this::renew);
   }
 
@@ -181,6 +181,11 @@ public final class Snapshot implements AutoCloseable {
           }
         },
         RENEW_TIMEOUT);
+  }
+
+  /** Only the node that holds the pin is sure to have the version. */
+  Route route() {
+    return Route.preferring(pin.node());
   }
 
   private Request.Builder open() {

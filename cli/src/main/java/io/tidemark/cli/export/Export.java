@@ -106,7 +106,7 @@ final class Export {
                 .formatted(table.name(), done.getLast().rows(), done.size(), tables.size()));
       }
       var manifest = new Manifest(Manifest.FORMAT, scope, done);
-      sign(client, manifest);
+      sign(client, snapshot, manifest);
       replace(Manifest.SUMS, manifest.sums());
       replace(Manifest.FILE, manifest.bytes());
       Files.delete(folder.resolve(PROGRESS));
@@ -116,9 +116,14 @@ final class Export {
   }
 
   /** Has a node record the export and sign its hash. A node of release 0.2.0 knows of neither. */
-  private void sign(TidemarkClient client, Manifest manifest) throws IOException {
+  private void sign(TidemarkClient client, Snapshot snapshot, Manifest manifest)
+      throws IOException {
     try {
-      String note = client.admin().reportAct(Manifest.ACT, manifest.report());
+      String note =
+          client
+              .admin()
+              .reportExport(
+                  manifest.report(), snapshot, scope.recordAfter(), scope.recordThrough());
       if (!note.isEmpty()) {
         replace(Manifest.SIGNATURE, Bytes.utf8(note).array());
       }

@@ -190,7 +190,10 @@ public final class ExportCommand extends ClientCommand {
       if (namesCluster() || signatures.namesAuthority()) {
         signers.requireOwn(manifest.scope().cluster());
       }
-      signed = manifest.provenanceIn(folder, signers.about(manifest.scope().cluster()));
+      signed =
+          !faults.isEmpty()
+              ? null
+              : manifest.provenanceIn(folder, signers.about(manifest.scope().cluster()));
     } catch (IOException e) {
       faults.add(Manifest.FILE + ": " + e.getMessage());
     }

@@ -11,6 +11,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.server.provenance.Provenance;
+import io.tidemark.server.provenance.RowChain;
 import io.tidemark.server.provenance.Signers;
 import java.io.IOException;
 import java.io.InputStream;
@@ -122,9 +123,20 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
       Bytes note = Bytes.wrap(in.readNBytes(HeadNote.MAX_BYTES + 1));
       String statement = Provenance.statementOf(ACT, report());
       Provenance found = signers.verifyFile(scope.cluster, note, statement);
+      if (found.rows() != null && !found.rows().equals(chainIn(folder).hex())) {
+        throw new IOException("its rows are not those that the nodes have read");
+      }
       signers.noteSeen(statement);
       return found;
     }
+  }
+
+  private RowChain chainIn(Path folder) throws IOException {
+    RowChain chain = RowChain.of(scope.at, scope.recordAfter, scope.recordThrough);
+    for (TableFile file : tables) {
+      chain = RowLines.extend(chain.withTable(file.table), folder, file);
+    }
+    return chain;
   }
 
   long rows() {

@@ -5,13 +5,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.ByteStreams;
-import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
 import io.tidemark.api.Row;
-import io.tidemark.api.TxId;
 import io.tidemark.cli.export.Manifest.TableFile;
-import io.tidemark.cli.user.Text;
-import io.tidemark.ledger.Tables;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -38,21 +33,6 @@ final class TableWriter implements AutoCloseable {
   private static final int BATCH_ROWS = 2048;
   private static final int BATCH_BYTES = 512 << 10;
   private static final int BATCHES_AT_ONCE = 24;
-
-  /**
-   * One row.
-   *
-   * @param key as the command line takes it
-   * @param text the value again, if it is printable text
-   * @param decoded the value again, in the ledger's tables
-   */
-  private record Line(
-      String table,
-      String key,
-      TxId version,
-      Bytes value,
-      @Nullable String text,
-      @Nullable Object decoded) {}
 
   private final String table;
   private final @Nullable Integer twin;
@@ -129,19 +109,10 @@ final class TableWriter implements AutoCloseable {
   private byte[] linesOf(List<Row> some) {
     var lines = new ByteArrayOutputStream();
     for (Row row : some) {
-      Object decoded = Tables.decode(table, row.key(), row.value());
-      String text = decoded == null ? textOf(row.value()) : null;
-      var line = new Line(table, Text.show(row.key()), row.version(), row.value(), text, decoded);
-      lines.writeBytes(Json.write(line).array());
+      lines.writeBytes(RowLines.lineOf(table, row).array());
       lines.write('\n');
     }
     return lines.toByteArray();
-  }
-
-  private static @Nullable String textOf(Bytes value) {
-    String text = value.asUtf8();
-    boolean printable = text.chars().allMatch(c -> c >= ' ' || c == '\n' || c == '\t' || c == '\r');
-    return printable && Bytes.utf8(text).equals(value) ? text : null;
   }
 
   private String hashSoFar() {

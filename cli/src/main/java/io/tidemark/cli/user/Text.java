@@ -22,7 +22,7 @@ public final class Text {
   private Text() {}
 
   /** Reads a key from the command line: UTF-8, with {@code \xNN} for any byte. */
-  static Bytes key(String text) {
+  public static Bytes key(String text) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Matcher escape = ESCAPE.matcher(text);
     int from = 0;

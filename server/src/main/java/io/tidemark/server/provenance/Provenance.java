@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.HeadNote;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param node the node that signed it
  * @param certificate the serial number of that node's certificate
  * @param head how far the history was Committed at that moment
- * @param reportedBy whose word the node took for the content; null if it read the content itself
+ * @param reportedBy who made the file; null if the node did
+ * @param rows the {@link RowChain} that nodes have read for that caller; null if they took its word
  * @param unknownAuthority the SHA-256 of the authority behind the signature, if nothing but the
  *     file itself says that this is the cluster's
  */
@@ -24,9 +26,18 @@ public record Provenance(
     String certificate,
     TxId head,
     @Nullable String reportedBy,
+    @Nullable String rows,
     @Nullable String unknownAuthority) {
   /** In a statement, it comes before the name of the client who reported the act. */
   public static final String BY = " by ";
+
+  /** It comes after that name, and before the hash of an export's rows. */
+  public static final String WITH_ROWS = " with rows ";
+
+  /** What a signed head vouches for. */
+  public static String statementIn(HeadNote note) {
+    return note.text().asUtf8().lines().toList().getLast();
+  }
 
   /** What a node states about an act that a client reports, before it adds the client's name. */
   public static String statementOf(String act, String details) {
@@ -45,7 +56,9 @@ public record Provenance(
                 cluster,
                 found.head,
                 found.reportedBy == null ? "" : ", for " + found.reportedBy)
-        + (found.reportedBy == null ? "" : " It took that caller's word for the content.")
+        + (found.reportedBy == null || found.rows != null
+            ? ""
+            : " It took that caller's word for the content.")
         + (found.unknownAuthority == null
             ? ""
             : " Warning: nothing here shows that its authority, with SHA-256 %s, is that cluster's. Give --authority to check that."

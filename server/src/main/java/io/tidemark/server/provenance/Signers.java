@@ -1,5 +1,6 @@
 package io.tidemark.server.provenance;
 
+import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
@@ -194,7 +195,7 @@ public final class Signers {
   public Provenance verify(String claimed, Bytes note, String statement) throws IOException {
     try {
       HeadNote parsed = HeadNote.parse(note);
-      String signed = parsed.text().asUtf8().lines().toList().getLast();
+      String signed = Provenance.statementIn(parsed);
       String reported = statement + Provenance.BY;
       if (!signed.equals(statement) && !signed.startsWith(reported)) {
         throw new IOException("it was changed after it was signed");
@@ -202,11 +203,16 @@ public final class Signers {
       boolean isKnown = !authorities.isEmpty() && claimed.equals(cluster);
       Signers trusted = isKnown ? this : carriedIn(parsed, claimed);
       SignedHead head = trusted.verifier.verify(note).orElseThrow();
+      List<String> report =
+          signed.startsWith(reported)
+              ? Splitter.on(Provenance.WITH_ROWS).splitToList(signed.substring(reported.length()))
+              : List.of();
       return new Provenance(
           head.signer(),
           HeadVerifier.serialOf(head),
           head.head().id(),
-          signed.startsWith(reported) ? signed.substring(reported.length()) : null,
+          report.isEmpty() ? null : report.getFirst(),
+          report.size() < 2 ? null : report.getLast(),
           isKnown || trusted.hasAlwaysSigned() ? null : trusted.fingerprints());
     } catch (TidemarkException | CertificateException e) {
       // A running node may have been given another authority since it read the file.

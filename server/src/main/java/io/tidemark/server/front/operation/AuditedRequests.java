@@ -24,6 +24,7 @@ import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.provenance.Attestor;
 import io.tidemark.server.provenance.Provenance;
+import io.tidemark.server.provenance.RowChain;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.audit.Act;
@@ -93,7 +94,16 @@ public final class AuditedRequests implements AutoCloseable {
     return briefly(begun.noted())
         .thenComposeAsync(_ -> work.get(), origin.mailbox()::post)
         .whenComplete((_, thrown) -> noteFailure(begun, thrown))
-        .thenCompose(reply -> briefly(trail.end(begun, outcomeOf(reply))).thenApply(_ -> reply));
+        .thenCompose(reply -> end(begun, reply).thenApply(_ -> reply));
+  }
+
+  /** Of the requests that one export takes, only the last is an act. */
+  private CompletableFuture<?> end(AuditTrail.Begun begun, Reply.Builder reply) {
+    if (reply.getAdmin().getProgress().isEmpty()) {
+      return briefly(trail.end(begun, outcomeOf(reply)));
+    }
+    trail.drop(begun);
+    return Tasks.now();
   }
 
   /** Records that a backup is about to leave this node. It waits for the disk. */
@@ -104,8 +114,12 @@ public final class AuditedRequests implements AutoCloseable {
     briefly(begun.noted()).join();
   }
 
-  /** Answers a report with a signed note that the caller has made it. It may read the store. */
-  AdminReply acknowledge(Caller caller, ReportActRequest report) {
+  /**
+   * Answers a report with a signed note that the caller has made it. It may read the store.
+   *
+   * @param rows what nodes have read for an export
+   */
+  AdminReply acknowledge(Caller caller, ReportActRequest report, @Nullable RowChain rows) {
     if (!mayReport(caller, report)) {
       throw TidemarkException.forbidden(
           "only an administrator may report an act, and an auditor an export");
@@ -119,8 +133,16 @@ public final class AuditedRequests implements AutoCloseable {
     ReadRights.toCommitted(caller, sources).close();
     AdminReply.Builder reply = AdminReply.newBuilder().setMessage("reported by the caller");
     if (attestor.isActive()) {
-      String statement = Provenance.statementOf(report.getAct(), report.getDetails());
-      reply.setNote(attestor.sign(statement + Provenance.BY + caller.principal().name()).asUtf8());
+      if (rows == null && report.getAct().equals(EXPORT)) {
+        throw TidemarkException.forbidden(
+            "a node signs an export only with its rows; use the command of release 0.4.0 or later");
+      }
+      String statement =
+          Provenance.statementOf(report.getAct(), report.getDetails())
+              + Provenance.BY
+              + caller.principal().name()
+              + (rows == null ? "" : Provenance.WITH_ROWS + rows.hex());
+      reply.setNote(attestor.sign(statement).asUtf8());
     } else {
       // A node that has only just started cannot tell whether the cluster signs.
       sources.replica().replicaStatus().requireServing();

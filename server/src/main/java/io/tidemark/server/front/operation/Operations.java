@@ -22,6 +22,7 @@ import io.tidemark.server.front.request.Source;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.provenance.Attestor;
 import io.tidemark.store.rights.Rights;
+import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.EventPage;
@@ -30,6 +31,7 @@ import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.ReportActRequest;
 import io.tidemark.wire.v1.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -57,6 +59,7 @@ public final class Operations {
   private final Administration administration;
   private final Recoveries recoveries;
   private final OrderIntake orders;
+  private final ExportSigning exports;
   private final String self;
   private final EventReaders eventReaders;
   private volatile boolean stopping;
@@ -74,6 +77,7 @@ public final class Operations {
       Attestor attestor,
       AuditedRequests acts) {
     this.acts = acts;
+    exports = new ExportSigning(config.get().cluster(), sources, attestor, acts);
     this.heads = heads;
     this.sources = sources;
     this.self = config.get().name();
@@ -305,15 +309,26 @@ public final class Operations {
         requireAdmin(caller);
         yield administration.revoke(origin, request).thenApply(reply::setAdmin);
       }
-      case REPORT_ACT ->
-          Tasks.run(
-                  Tasks.now(),
-                  caller.account().readers(),
-                  () -> acts.acknowledge(caller, request.getReportAct()))
-              .thenApply(reply::setAdmin);
+      case REPORT_ACT -> report(origin, request.getReportAct()).thenApply(reply::setAdmin);
       case WRITE, OPERATION_NOT_SET ->
           throw TidemarkException.badRequest("the request has no operation that this node knows");
     };
+  }
+
+  private CompletableFuture<AdminReply> report(ReplyChannel origin, ReportActRequest report) {
+    Caller caller = origin.caller();
+    if (!report.hasRows() || !Attestor.signs(sources.replica().replicaStatus())) {
+      return Tasks.run(
+          Tasks.now(), caller.account().readers(), () -> acts.acknowledge(caller, report, null));
+    }
+    requireReadsEverything(caller);
+    return exports.step(
+        origin,
+        report,
+        new ExportWalk.Readers(
+            tables -> TableList.read(sources, versions, caller, tables),
+            scan -> reads.scan(origin, scan),
+            feed -> feed(caller, feed)));
   }
 
   /** Unlike {@link #check}, this goes by the watermark of now, and may read the store. */

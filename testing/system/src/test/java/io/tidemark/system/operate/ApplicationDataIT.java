@@ -17,7 +17,6 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.net.URLEncoder;
@@ -76,15 +75,43 @@ class ApplicationDataIT {
   }
 
   @Test
-  @KnownIssue(
-      value = "A node signs an export's hash without having seen its rows",
-      failsWith = "the signature")
   void noNodeSignsAnExportThatItsRowsDoNotGive() throws IOException {
     try (TidemarkClient eve = connect("eve")) {
       String madeUp = "{\"at\":\"%s\",\"sha256\":\"%s\"}".formatted(half, "0".repeat(64));
 
-      assertThat(eve.admin().reportAct("export", madeUp)).as("the signature").isEmpty();
+      assertThatThrownBy(() -> eve.admin().reportAct("export", madeUp))
+          .hasMessageContaining("only with its rows");
     }
+  }
+
+  @Test
+  void anEditedExportFailsItsCheckThoughItsAuthorHasItSignedAgain() throws IOException {
+    shell.ok("tidemark export --dir c --as eve --at %s forged".formatted(half));
+
+    assertThat(checkOnceForged("\"-15\"", "\"-16\"")).contains("not what its row gives");
+    assertThat(checkOnceForged("LTE1", "LTE2")).contains("not those that the nodes have read");
+  }
+
+  /** Edits the first row, and renews every hash and the signature. */
+  private String checkOnceForged(String text, String with) throws IOException {
+    Path rows = folder.resolve("forged/waiting.jsonl");
+    Path manifest = rows.resolveSibling("manifest.json");
+    String oldRows = TrustIT.sha256(rows);
+    String oldManifest = TrustIT.sha256(manifest);
+    Files.writeString(rows, Files.readString(rows).replaceFirst(text, with));
+    TrustIT.replace(manifest, oldRows, TrustIT.sha256(rows));
+    TrustIT.replace(rows.resolveSibling("SHA256SUMS"), oldRows, TrustIT.sha256(rows));
+    TrustIT.replace(rows.resolveSibling("SHA256SUMS"), oldManifest, TrustIT.sha256(manifest));
+    try (TidemarkClient eve = connect("eve");
+        var pinned = eve.pin(half)) {
+      String report = "{\"at\":\"%s\",\"sha256\":\"%s\"}".formatted(half, TrustIT.sha256(manifest));
+      Files.writeString(
+          rows.resolveSibling("SIGNATURE"),
+          eve.admin().reportExport(report, pinned, TxId.ZERO, half));
+    }
+    Shell.Result check = shell.run("tidemark export --check forged");
+    assertThat(check.exitCode()).isEqualTo(6);
+    return check.output();
   }
 
   @Test

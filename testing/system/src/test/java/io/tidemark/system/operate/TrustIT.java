@@ -219,11 +219,11 @@ class TrustIT {
     return Identity.read(folder.resolve("c/certs/" + name + ".pem")).serial();
   }
 
-  private static String sha256(Path file) throws IOException {
+  static String sha256(Path file) throws IOException {
     return Hashing.sha256().hashBytes(Files.readAllBytes(file)).toString();
   }
 
-  private static void replace(Path file, String text, String with) throws IOException {
+  static void replace(Path file, String text, String with) throws IOException {
     Files.writeString(file, Files.readString(file).replace(text, with));
   }
 }
