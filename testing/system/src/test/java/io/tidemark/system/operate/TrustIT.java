@@ -189,7 +189,8 @@ class TrustIT {
 
   @Test
   void aRevokedNodesBackupIsRestoredOnlyIfTheFolderHadSeenIt() throws IOException {
-    shell.ok("sh -c 'cp -r stale robbed && cp c/certs/backup.keyring robbed/certs'");
+    shell.ok(
+        "sh -c 'cp -r stale robbed && cp c/certs/backup.keyring c/certs/archive.key robbed/certs'");
     for (String node : List.of("a-1", "a-2", "a-3")) {
       SignatureRecord.beside(folder.resolve("robbed/certs/ca.pem"))
           .noteRevoked(List.of(ClusterFolder.open(folder.resolve("c")).serial(node)));
