@@ -3,7 +3,6 @@ package io.tidemark.replica.receipt;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
-import io.tidemark.api.Limits;
 import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
@@ -43,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Answers the requests for receipts, policies and notaries' heads. Any thread may call it.
@@ -51,7 +51,7 @@ import java.util.concurrent.CompletableFuture;
  * waits. It then has the answer made on a thread that may wait for the disk.
  */
 public final class ReceiptIssuer {
-  private static final int PAGE_ROWS = 256;
+  private static final int PAGE_HAND_OVERS = 256;
 
   /** A search among the rows of release 0.1.0 reads no more than this. */
   private static final int MOST_FROZEN_ROWS = 5_000_000;
@@ -131,21 +131,20 @@ public final class ReceiptIssuer {
       } else {
         source.forEach(id.seqno() - 1, id.seqno(), rows::add);
       }
-      rows.removeIf(row -> !mayRead(rights, row));
-      if (request.getFrom() < 0 || request.getFrom() >= rows.size()) {
+      Predicate<Appended> mayRead = row -> mayRead(rights, row);
+      if (rows.stream().noneMatch(mayRead)) {
         throw TidemarkException.about(
             ErrorCode.NOT_FOUND,
             id,
             id + " has no record row that you may read; a decline or a plain write appends none");
       }
-      List<Appended> page = pageOf(rows.subList(request.getFrom(), rows.size()));
+      ReceiptPage<Appended> page =
+          ReceiptPage.of(rows, request.getFrom(), mayRead, row -> row.stored().bytes().length());
       ReceiptReply.Builder reply = ReceiptReply.newBuilder().setTxid(request.getTxid());
-      if (request.getFrom() + page.size() < rows.size()) {
-        reply.setNext(request.getFrom() + page.size());
-      }
-      return isOlderThanTree
-          ? new Answer.Restating(restate(caller.principal(), page), reply.build())
-          : new Answer.Ready(prove(page, request, basis, source, reply));
+      page.next().ifPresent(reply::setNext);
+      return isOlderThanTree && !page.rows().isEmpty()
+          ? new Answer.Restating(restate(caller.principal(), page.rows()), reply.build())
+          : new Answer.Ready(prove(page.rows(), request, basis, source, reply));
     }
   }
 
@@ -168,7 +167,7 @@ public final class ReceiptIssuer {
     long known = request.getAfterSigners() <= 0 ? present.number() : request.getAfterSigners();
     try (Snapshot state = sources.store().committedSnapshot()) {
       for (long number = known;
-          number < present.number() && reply.getHandOversCount() < PAGE_ROWS;
+          number < present.number() && reply.getHandOversCount() < PAGE_HAND_OVERS;
           number++) {
         StoredSigners next = StoredSigners.read(state, number + 1);
         Bytes note = StoredSigners.handOver(state, number + 1);
@@ -254,16 +253,6 @@ public final class ReceiptIssuer {
   private static boolean mayRead(ReadRights rights, Appended row) {
     Table table = rights.catalog().table(Space.ofKey(row.key()).name());
     return rights.allows(table.readRule(), Space.userKey(row.key()));
-  }
-
-  private static List<Appended> pageOf(List<Appended> rows) {
-    int count = 0;
-    for (long bytes = 0;
-        count < Math.min(rows.size(), PAGE_ROWS) && bytes < Limits.PAGE_BYTES / 4;
-        count++) {
-      bytes += rows.get(count).stored().bytes().length();
-    }
-    return rows.subList(0, count);
   }
 
   /** Release 0.2.0 appended rows. Those of 0.1.0 never retire, and their keys have no ID. */
