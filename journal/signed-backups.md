@@ -21,7 +21,7 @@ The rejected options on this page were reasoned about, and not built.
 
 A resumed backup may go on from another node, which has not seen the first rows. It now reads them again without sending them. A signature for each frame would spare that, but every backup would pay for a second hash.
 
-An export is made by the client, so a node signs only that this caller reported that hash, and the report enters the audit trail. A node could vouch for the rows only by reading them all a second time, the archive's included.
+An export is made by the client, so at first a node signed only that this caller had reported that hash. Nodes now [read all rows a second time](bugs/export-signature-vouches-for-no-row.md), the archive's included.
 
 The archive was already safe from anybody without its key. Signing adds protection against somebody who has only that key, as after it was rotated out. It happens in `Archive.put`, so a new kind of object needs no code of its own.
 A bad signature is not damage. Nodes pass over damage or repair it, and either would hide the attempt.
