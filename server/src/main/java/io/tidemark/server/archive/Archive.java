@@ -6,8 +6,10 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.provenance.Signers;
+import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.FormatException;
@@ -440,13 +442,19 @@ public record Archive(
     own.forEach(row -> names.remove(revocationName(row.key())));
     for (String name : names) {
       ArchiveKey.Content content = contentOf(name);
-      if (!key.isSigned(name, content)) {
+      if (!key.isSigned(name, content) && !isARestoresOwn(rowIn(content))) {
         throw new IOException(
             ("%s revokes %s, which this cluster has not done and no node has signed. A restore would"
                     + " apply it. Make that revocation, or delete the object and its twin")
                 .formatted(name, rowIn(content).getKey()));
       }
     }
+  }
+
+  /** Whether a restore has revoked this certificate, as it does those of its parent's nodes. */
+  static boolean isARestoresOwn(Map.Entry<Bytes, Bytes> revocation) {
+    return revocation.getValue().equals(Hindsight.BY_RESTORE)
+        && !revocation.getKey().asUtf8().startsWith(Revocations.NAME_PREFIX);
   }
 
   String revocationName(Bytes rowKey) {

@@ -12,12 +12,10 @@ import io.tidemark.log.LogReader;
 import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
-import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.ArchiveAccess.Use;
 import io.tidemark.server.archive.Epochs.Recovery;
 import io.tidemark.server.config.ArchiveConfig;
-import io.tidemark.server.transfer.Restoration.Hindsight;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -262,10 +260,7 @@ public final class ArchiveCycle {
       throw ArchiveAccess.notThere();
     }
     return archive.revocationsOtherThan(known).entrySet().stream()
-        .filter(
-            row ->
-                !row.getValue().equals(Hindsight.BY_RESTORE)
-                    || row.getKey().asUtf8().startsWith(Revocations.NAME_PREFIX))
+        .filter(row -> !Archive.isARestoresOwn(row))
         .map(row -> row.getKey().asUtf8())
         .collect(Collectors.toSet());
   }

@@ -17,6 +17,7 @@ import io.tidemark.server.keys.Keyring;
 import io.tidemark.server.provenance.SignatureRecord;
 import io.tidemark.server.provenance.SignedSince;
 import io.tidemark.server.provenance.SigningNode;
+import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -195,6 +196,14 @@ class ArchiveKeyTest {
     assertThat(ArchiveIdentity.read(asANodeOf(authority)).all(ArchiveIdentity.Kind.TAKEOVER))
         .as("the successor")
         .isEmpty();
+  }
+
+  @Test
+  void whatAnUndoneTakeOverOfTheLastReleaseRevokedFailsNoSync() throws IOException {
+    under(first).putRevocation(Bytes.utf8("4eb3b292"), Hindsight.BY_RESTORE);
+
+    assertThat(catchIOException(() -> asANodeOf(authority).requireNoStrangeRevocation(List.of())))
+        .isNull();
   }
 
   @Test
