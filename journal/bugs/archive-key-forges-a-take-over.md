@@ -8,7 +8,7 @@ Kind: security. State: open.
 
 **Cause.** The records of an archive's identity are proved by that key alone.
 
-**A failed try.** Commit @Try obeying only@ had nodes pass over a take-over that no node of their authority had signed. The forgery then stopped nobody.
+**A failed try.** Commit e4569a1e had nodes pass over a take-over that no node of their authority had signed. The forgery then stopped nobody.
 Neither did a real take-over after `init --new-authority`, as a test in that commit shows. Two clusters would then both confirm payments, so the try turned a stop into lost data. It was taken out before `restore` was taught to sign.
 
 **Why no signature ends it.** The old authority could vouch for the new one. But whoever can write to the archive can still stop the cluster, by deleting the identity: nodes then keep their logs until the disks are full, and wait after a reboot.

@@ -17,6 +17,6 @@ The row's key used to be found by reading the table. Two equal puts would then h
 
 **Cost.** Each such transaction writes one more row, of about 200 bytes. That includes YCSB with an administrator's certificate, which was not timed again.
 
-**A failed try for the lost disk.** Commit @Try committing each act@ committed a row before each act. It refused every act without a majority, and recorded refused requests too.
+**A failed try for the lost disk.** Commit 41468dc4 committed a row before each act. It refused every act without a majority, and recorded refused requests too.
 `found`, `recover` and a backup in an outage are done when there is no majority, and perhaps by the only node that runs. If its disk is then lost, nothing is left that has heard of the act. So either such acts are refused, or their record can be lost.
 With a majority, the row is normally Committed before the reply. `AuditTrailTest.anActIsRecordedThoughItsNodeLosesItsDiskBeforeAMajorityIsBack` is the known issue.

@@ -33,7 +33,7 @@ The client now believes the outcome of a write only if another node has spoken t
 **Reads.** They were believed from a lone node, on the ground that the last survivor must serve them. That was a wrong guess, as it refuses a bank after 10 s anyway. The same check now covers every answer to a member or an auditor, and the opening of a feed, but not a node's own status.
 Operators and administrators keep what needs no majority. `SchedulingTest.aLoneNodesReadsAndStatusesAreBelievedOnlyIfItIsNotRevoked` covers it. The cost is that a bank's Java client gets no final status from a sole survivor after a minute.
 
-**A failed try.** Commit @Try asking for a second@ made the check whatever addresses a client has. `SchedulingTest.aRevokedNodeIsNotBelievedByAClientThatKnowsOfNoOther`, the known issue, then passed, and a cluster of one could confirm no write.
+**A failed try.** Commit 442fab44 made the check whatever addresses a client has. `SchedulingTest.aRevokedNodeIsNotBelievedByAClientThatKnowsOfNoOther`, the known issue, then passed, and a cluster of one could confirm no write.
 A revocation changes neither the thief's key nor the caller's files. So a caller who hears only that node gets the very bytes that a sound cluster of one sends, and must believe both or neither. Only something that the caller brings can tell: more addresses, or a pinned policy.
 
 **What remains.** A client with fewer than three addresses, which has never met the sound cluster, cannot tell a revoked node from a cluster of one. The client pins no voters, so two stolen keys vouch for each other.

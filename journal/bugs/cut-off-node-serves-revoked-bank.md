@@ -39,5 +39,5 @@ It costs one read of the kernel's table of sockets for each such connection in a
 
 `cert revoke` now also returns only once every node has the revocation, or has stopped showing data (`CutOffIT.theWaitAfterARevocationOutlastsACutOffNodesRights`). While a node is down, that takes 11 s.
 
-**What remains.** The 10 s, which `RecentRightsTest.aCutOffNodeServesNobodyOnceARevocationCanHaveCommitted` shows. Commit @Try showing data only@ showed data only under a lease. That test still failed, since the others commit within the follower's lease.
+**What remains.** The 10 s, which `RecentRightsTest.aCutOffNodeServesNobodyOnceARevocationCanHaveCommitted` shows. Commit f0d4c94f showed data only under a lease. That test still failed, since the others commit within the follower's lease.
 A node sees the same whether its last message is late or a revocation has committed behind a cut. So every node that answers from its own state has such a window, and only its length can be chosen. A linearizable read asks a majority, and has none.

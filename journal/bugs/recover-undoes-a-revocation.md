@@ -65,7 +65,7 @@ The cost is one more command in a rare emergency, and a `revoke` that reports fa
 
 If every copy is gone, only the administrator's own records can tell. An administrator whose own revocation is gone can confirm, as it could have run `recover`. That is an assumption in the guarantees.
 
-Commit @Try having the authority@ had the authority's key confirm instead. The node took the confirmation only from a certificate that was named after the recovery, which the command issued.
+Commit 4eb4183a had the authority's key confirm instead. The node took the confirmation only from a certificate that was named after the recovery, which the command issued.
 `LostRevocationIT.aRevocationHoldsThoughNoDiskAndNoAdministratorRemembersIt`, the known issue, failed as before. The revoked administrator also kept every other right, such as to read and fund all accounts, and the API could no longer confirm. So it was taken out.
 
 With no archive, the remaining disks, the folder and any earlier backup have the same bytes whether or not the revocation was made. Whatever `recover` or `restore` then does, it does in both cases. It could shut the revoked one out only by shutting everybody out, which `init --new-authority` offers.

@@ -15,7 +15,7 @@ The folder's own list of revocations would not do, since a restore adds all of t
 
 **Cost.** A real backup that the folder never saw needs `--unsigned` once its signer is revoked. A check without the folder knows of no revocation.
 
-**A failed try for the archive.** Commit @Try refusing archived@ applied the same rule to its objects. `ArchiveKeyTest.anObjectThatAStolenKeySignsAfterItsRevocationIsRefused`, the known issue, then failed at the real object: one rotation voided all that the node had archived.
+**A failed try for the archive.** Commit dbf9b92b applied the same rule to its objects. `ArchiveKeyTest.anObjectThatAStolenKeySignsAfterItsRevocationIsRefused`, the known issue, then failed at the real object: one rotation voided all that the node had archived.
 
 The thief has every secret that wrote those objects, and can write where they lie. So it can leave an archive that the node could have written before the theft, and no reader of the archive alone can tell.
 Only a list of the objects' hashes that is kept elsewhere could. The nodes write every few seconds with no folder at hand, and a restore must work once all of them are lost. A bucket that refuses overwrites and deletions protects what it already has.
