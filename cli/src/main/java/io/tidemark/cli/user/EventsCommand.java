@@ -1,6 +1,9 @@
 package io.tidemark.cli.user;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.client.Event;
 import io.tidemark.client.Events;
@@ -45,9 +48,18 @@ public final class EventsCommand extends ClientCommand {
     return Exit.OK;
   }
 
-  private static String asText(Event event) {
-    ObjectNode fields = Json.read(event.json(), ObjectNode.class);
+  private static String asText(Event event) throws IOException {
+    return String.join("\t", event.cursor(), event.type(), ownFields(event.json()));
+  }
+
+  static String ownFields(Bytes event) throws IOException {
+    ObjectNode fields =
+        Json.MAPPER
+            .readerFor(ObjectNode.class)
+            .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+            .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
+            .readValue(event.array());
     fields.remove(List.of("type", "txid", "cursor"));
-    return String.join("\t", event.cursor(), event.type(), Text.printable(fields.toString()));
+    return Text.printable(fields.toString());
   }
 }

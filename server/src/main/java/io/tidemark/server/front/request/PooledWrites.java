@@ -41,9 +41,13 @@ public final class PooledWrites {
   private static final String ANY_SOURCE = "*";
 
   /**
-   * Comes before a token in its source. Alone, it has the writes of tokens that 0.3.0 crowded out.
+   * Comes before a token in its source. Alone, it has an earlier release's writes, which may be any
+   * token's.
    */
   private static final String TOKEN = "#";
+
+  /** Ends a file that has each token's writes under that token. It is a source without IDs. */
+  private static final String NAMES_TOKENS = "tokens NODE named\n";
 
   private static final PendingWrites.Keeper IN_MEMORY =
       new PendingWrites.Keeper() {
@@ -208,7 +212,8 @@ public final class PooledWrites {
     this.replicaStatus = replicaStatus;
     this.file = new PendingFile(dataFolder, InstantSource.system());
     this.saver = saver;
-    file.text().lines().forEach(line -> recall(List.of(line.split(" ", -1))));
+    boolean namesTokens = file.text().endsWith(NAMES_TOKENS);
+    file.text().lines().forEach(line -> recall(List.of(line.split(" ", -1)), namesTokens));
   }
 
   /** The writes that a single request's read must include. The source has no blank. */
@@ -244,11 +249,14 @@ public final class PooledWrites {
     return pools.computeIfAbsent(identity, _ -> new Pool());
   }
 
-  private void recall(List<String> words) {
+  private void recall(List<String> words, boolean namesTokens) {
     Pool pool = pool(new Principal(words.get(0), Role.valueOf(words.get(1))));
     for (String word : words.subList(3, words.size())) {
       TxId id = TxId.parse(word);
       pool.add(words.get(2), own -> own.pending(id));
+      if (!namesTokens && !words.get(2).startsWith(TOKEN)) {
+        pool.add(TOKEN, own -> own.pending(id));
+      }
       pool.recalled = id.compareTo(pool.recalled) > 0 ? id : pool.recalled;
     }
   }
@@ -279,7 +287,7 @@ public final class PooledWrites {
             pool.open(replicaStatus.get())
                 .forEach((source, ids) -> text.append(line(identity, source, ids))));
     try {
-      file.write(text.toString());
+      file.write(text.isEmpty() ? "" : text + NAMES_TOKENS);
       saved.complete(null);
     } catch (DiskFullException _) {
       // Their replies wait for the commit instead.

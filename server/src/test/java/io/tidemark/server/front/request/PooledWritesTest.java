@@ -19,6 +19,7 @@ import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TxReply;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -125,6 +126,21 @@ class PooledWritesTest {
     assertThat(saved).isNotDone();
     runSaves();
     assertThat(saved).isDone();
+  }
+
+  /** Release 0.2.0 ignored a token, and kept the write for the certificate at its address. */
+  @Test
+  void aTokenIsToldOnceOfAWriteThatAnEarlierReleaseKeptForNoToken() {
+    new PendingFile(disk, InstantSource.system())
+        .write("bank MEMBER " + HERE + " 1.12\nbank MEMBER * 1.12\n");
+    restart();
+    rollBack();
+
+    assertThat(read(withToken("t"))).isEqualTo("ROLLED_BACK 1.12");
+    assertThat(readHavingNoticed("t", "1.12")).isEqualTo("ok");
+    restart();
+    assertThat(read(withToken("t"))).isEqualTo("ok");
+    assertThat(read(HERE)).isEqualTo("ROLLED_BACK 1.12");
   }
 
   @Test
