@@ -109,7 +109,7 @@ class ApplicationDataIT {
           rows.resolveSibling("SIGNATURE"),
           eve.admin().reportExport(report, pinned, TxId.ZERO, half));
     }
-    Shell.Result check = shell.run("tidemark export --check forged");
+    Shell.Result check = shell.run("tidemark export --dir c --check forged");
     assertThat(check.exitCode()).isEqualTo(6);
     return check.output();
   }
@@ -219,18 +219,18 @@ class ApplicationDataIT {
                 .formatted(half));
     assertThat(Files.readAllLines(folder.resolve("half/joined.jsonl"))).hasSize(ITEMS / 2);
     assertThat(Files.readAllLines(folder.resolve("later/joined.jsonl"))).hasSize(ITEMS / 2 + 5);
-    shell.ok("tidemark export --check half");
+    shell.ok("tidemark export --dir c --check half");
     shell.ok("sh -c 'cd half && sha256sum -c SHA256SUMS'");
 
     Files.writeString(waiting, Files.readString(waiting).replaceFirst("-15", "-16"));
     Files.delete(folder.resolve("half/joined.jsonl"));
-    Shell.Result damaged = shell.run("tidemark export --check half");
+    Shell.Result damaged = shell.run("tidemark export --dir c --check half");
     assertThat(damaged.exitCode()).isEqualTo(6);
     assertThat(damaged.output()).contains("waiting.jsonl differs", "joined.jsonl is missing");
     Files.writeString(folder.resolve("half/manifest.json"), "{\"format\":1,\"sco");
-    assertThat(shell.run("tidemark export --check half").exitCode()).isEqualTo(6);
+    assertThat(shell.run("tidemark export --dir c --check half").exitCode()).isEqualTo(6);
     Files.delete(folder.resolve("half/manifest.json"));
-    assertThat(shell.run("tidemark export --check half").exitCode()).isEqualTo(6);
+    assertThat(shell.run("tidemark export --dir c --check half").exitCode()).isEqualTo(6);
     assertThat(shell.run("tidemark export --dir c --at %s later".formatted(half)).output())
         .contains("another folder");
     assertThat(shell.run("tidemark export --dir c --as north mine").output())
@@ -271,14 +271,15 @@ class ApplicationDataIT {
     Shell.Result stopped = shell.run("prlimit --fsize=92000000 " + export);
     assertThat(stopped.exitCode()).as(stopped.output()).isEqualTo(1);
     assertThat(folder.resolve(name + "/progress.json")).content().contains(place);
-    assertThat(shell.run("tidemark export --check " + name).output()).contains("unfinished");
+    assertThat(shell.run("tidemark export --dir c --check " + name).output())
+        .contains("unfinished");
   }
 
   private static void assertCarriesOn(String name, String table) throws IOException {
     assertThat(shell.ok("tidemark export --dir c " + name))
         .contains("Carrying on")
         .doesNotContainPattern(table + ": .* so far");
-    shell.ok("tidemark export --check " + name);
+    shell.ok("tidemark export --dir c --check " + name);
     assertThat(folder.resolve(name + "/SHA256SUMS"))
         .hasSameTextualContentAs(folder.resolve(name + "-whole/SHA256SUMS"));
   }
