@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
+import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HeadNote;
@@ -17,6 +18,7 @@ import io.tidemark.log.LogReader;
 import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadSources;
+import io.tidemark.store.Declaration;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
@@ -43,6 +45,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Answers the requests for receipts, policies and notaries' heads. Any thread may call it.
@@ -126,10 +129,17 @@ public final class ReceiptIssuer {
     RowSource source = rows(log);
     try (ReadRights rights = ReadRights.toCommitted(caller, sources)) {
       List<Appended> rows = new ArrayList<>();
+      Bytes under = Wire.bytes(request.getUnder());
       if (isOlderThanTree) {
-        addOldRows(id, Wire.bytes(request.getUnder()), source, rights, rows);
+        addOldRows(id, under, source, rights, rows);
       } else {
         source.forEach(id.seqno() - 1, id.seqno(), rows::add);
+      }
+      boolean needsRestating = isOlderThanTree || rows.isEmpty();
+      if (!isOlderThanTree && rows.isEmpty()) {
+        recordTables(rights)
+            .filter(table -> isDeclaredAfter(id, table, rights.committed()))
+            .forEach(table -> addFrozenRows(id, table, under, rights.committed(), rows));
       }
       Predicate<Appended> mayRead = row -> mayRead(rights, row);
       if (rows.stream().noneMatch(mayRead)) {
@@ -142,7 +152,7 @@ public final class ReceiptIssuer {
           ReceiptPage.of(rows, request.getFrom(), mayRead, row -> row.stored().bytes().length());
       ReceiptReply.Builder reply = ReceiptReply.newBuilder().setTxid(request.getTxid());
       page.next().ifPresent(reply::setNext);
-      return isOlderThanTree && !page.rows().isEmpty()
+      return needsRestating && !page.rows().isEmpty()
           ? new Answer.Restating(restate(caller.principal(), page.rows()), reply.build())
           : new Answer.Ready(prove(page.rows(), request, basis, source, reply));
     }
@@ -268,13 +278,23 @@ public final class ReceiptIssuer {
       givenUp = e;
     }
     if (rows.isEmpty()) {
-      rights.catalog().tables().stream()
-          .filter(table -> table.layout() == Table.Layout.RECORD)
+      recordTables(rights)
           .forEach(table -> addFrozenRows(id, table, under, rights.committed(), rows));
     }
     if (rows.isEmpty() && givenUp != null) {
       throw givenUp;
     }
+  }
+
+  private static Stream<Table> recordTables(ReadRights rights) {
+    return rights.catalog().tables().stream()
+        .filter(table -> table.layout() == Table.Layout.RECORD);
+  }
+
+  /** Only such a table can have had the layout {@code APPEND} at that ID. */
+  private static boolean isDeclaredAfter(TxId id, Table table, Snapshot state) {
+    Row declaration = state.row(Declaration.TABLE, Bytes.utf8(table.name()));
+    return declaration != null && declaration.version().seqno() > id.seqno();
   }
 
   private static void addFrozenRows(
@@ -285,7 +305,7 @@ public final class ReceiptIssuer {
         if (read == MOST_FROZEN_ROWS) {
           throw TidemarkException.badRequest(
               id
-                  + " may be among the many rows of release 0.1.0; say in 'under' how its key starts, as with PAYER/PAYEE/");
+                  + " may be among the many rows that were put before their table became a record; say in 'under' how its key starts, as with PAYER/PAYEE/");
         }
         if (frozen.value().version().equals(id)) {
           rows.add(new Appended(frozen.key(), frozen.value()));

@@ -97,6 +97,32 @@ class ApplicationUpgradeIT {
     }
   }
 
+  @Test
+  void aRowThatWasPutBeforeItsTableBecameARecordIsRestated() throws Exception {
+    var shell = new Shell(folder);
+    Path jar = folder.resolve("diary.jar");
+    String early = Vault.writeJar(jar, Diary.Early.class);
+    try (LocalCluster cluster =
+            LocalCluster.options()
+                .voters(1)
+                .small()
+                .folder(folder.resolve("c"))
+                .application(jar)
+                .start();
+        TidemarkClient client = connect(cluster.file())) {
+      var policy = client.receipts().policy();
+      shell.eventually("tidemark status --dir c", early.substring(0, 12) + " is active");
+      TxId noted = client.write(Write.call("diary.note", "old")).id();
+      String later = Vault.writeJar(jar, Diary.class);
+      restart(cluster, cluster.file().names().getFirst());
+      shell.eventually("tidemark status --dir c", later.substring(0, 12) + " is active");
+
+      assertThat(client.receipts().get(noted).verify(policy).rows())
+          .map(row -> row.value().asUtf8())
+          .containsExactly("old");
+    }
+  }
+
   /** Mints a bar at a time, and returns which version minted each. */
   private static List<String> mint(TidemarkClient client, AtomicBoolean stop) {
     List<String> versions = new ArrayList<>();

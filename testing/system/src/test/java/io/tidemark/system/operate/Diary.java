@@ -1,5 +1,6 @@
 package io.tidemark.system.operate;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
@@ -12,6 +13,28 @@ public class Diary implements Application {
     @Override
     public List<Table> tables() {
       return super.tables().subList(0, 1);
+    }
+  }
+
+  /** It comes before the first, and puts its notes under the layout {@code APPEND}. */
+  public static class Early extends Diary {
+    private static final Table NOTES = Table.of("diary.notes", Table.Layout.APPEND);
+
+    @Override
+    public List<Table> tables() {
+      return List.of(NOTES);
+    }
+
+    @Override
+    public List<Procedure<?>> procedures() {
+      return List.of(
+          new Procedure<>(
+              "diary.note",
+              String.class,
+              (tx, text) -> {
+                tx.put(NOTES, Bytes.utf8("north/1"), Bytes.utf8(text));
+                return text;
+              }));
     }
   }
 
