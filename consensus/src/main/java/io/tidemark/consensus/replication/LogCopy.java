@@ -9,7 +9,6 @@ import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.CopyRequest;
-import io.tidemark.consensus.state.Floors;
 import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
 
@@ -64,9 +63,7 @@ public final class LogCopy {
     if (!reply.target().equals(target) || !reply.last().equals(before) || complete()) {
       return;
     }
-    Floors floors = state.floors();
-    isOnLosingSide =
-        (floors.halts() || floors.isEndingFork()) && log.holdsACommitBeyond(reply.anchor());
+    isOnLosingSide = state.floors().isOnLosingSideOf(reply.anchor());
     if (log.alignTo(reply.anchor()) && log.last().equals(before)) {
       reply.entries().forEach(log::append);
       // Or else all of it would stay in memory, as entries that may yet be undone.

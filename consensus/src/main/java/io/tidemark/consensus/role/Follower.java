@@ -150,9 +150,12 @@ public final class Follower implements RaftRole {
       aligned = log.alignTo(heartbeat.anchor());
       if (!aligned && log.conflictsWith(heartbeat.anchor(), heartbeat.committed())) {
         onConflict(heartbeat, now);
+      } else if (!aligned && state.floors().isOnLosingSideOf(heartbeat.anchor())) {
+        givenUp = true;
       }
     }
     if (aligned) {
+      givenUp = false;
       appendWhatFollows();
       commitLag.update(log.committed().seqno(), log.last().seqno(), now);
       backlogged = commitLag.behindFor(now) > timing.backlog();

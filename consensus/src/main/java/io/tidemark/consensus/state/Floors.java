@@ -9,6 +9,7 @@ import io.tidemark.consensus.history.HashCheck;
 import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.host.Timing;
+import io.tidemark.consensus.message.Message.Anchor;
 import io.tidemark.consensus.message.Proofs;
 import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.consensus.state.FloorSet.Kept;
@@ -359,6 +360,14 @@ public final class Floors {
   /** Whether a recovery has chosen one side of a fork, and has yet to commit its break here. */
   public boolean isEndingFork() {
     return recovering != null && all.stream().anyMatch(kept -> kept.floor.forked());
+  }
+
+  /**
+   * Whether this log is on the other side of a fork from the anchor's author. Its watermark need
+   * not show that: a head may prove one of its later entries, which it then keeps.
+   */
+  public boolean isOnLosingSideOf(Anchor anchor) {
+    return (halts() || isEndingFork()) && log.holdsACommitBeyond(anchor);
   }
 
   /** Whether the committed log has something else in the place of a proved commit. */
