@@ -288,9 +288,15 @@ final class LogScan {
       }
       FailedRead cause = cursor.failedReadHere();
       boolean intact =
-          newest ? cause == null && !cursor.wasSyncedHere() : position.equals(expected);
+          newest
+              ? cause == null && !cursor.wasSyncedHere() && !SyncedMark.isBeyond(segment, disk)
+              : position.equals(expected);
       if (!intact) {
         noteLoss(cursor.describeDamage(), cause);
+      } else if (newest && SyncedMark.isLost(segment, disk)) {
+        noteLoss(
+            "the file '%s', which says where the log ends, is missing or damaged"
+                .formatted(SyncedMark.NAME));
       }
       return intact;
     }

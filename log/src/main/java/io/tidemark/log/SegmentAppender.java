@@ -44,8 +44,8 @@ final class SegmentAppender implements AutoCloseable {
         || segment.end.members().changedAt() > segment.start.seqno();
   }
 
-  /** Writes and syncs the records, then shows them to readers. */
-  void append(List<Change.Append> appends) {
+  /** Writes and syncs the records, moves the mark, and then shows them to readers. */
+  void append(List<Change.Append> appends, SyncedMark mark) {
     buffer.clear();
     writtenOffset = syncedOffset;
     for (Change.Append append : appends) {
@@ -58,6 +58,7 @@ final class SegmentAppender implements AutoCloseable {
     int end = writtenOffset + buffer.position();
     flush();
     file.sync();
+    mark.moveTo(segment, appends.getLast().end().seqno());
 
     for (Change.Append append : appends) {
       syncedOffset += RecordHeader.BYTES + append.entry().packed().length;

@@ -33,6 +33,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private final Trimmer trimmer;
   private final SpareFiller filler;
   private final NewestMark mark;
+  private final SyncedMark syncedMark;
   private final ProvisionalCut cut;
   private final ByteBuffer buffer;
 
@@ -58,6 +59,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     this.filler = new SpareFiller(disk, options.segmentBytes(), spares);
     this.cut = recovered.cut;
     this.mark = recovered.mark;
+    this.syncedMark = new SyncedMark(disk);
     this.nextNumber = recovered.highestNumber + 1;
     this.synced = new Synced(0, recovered.end(), recovered.vote, 0);
     this.buffer =
@@ -156,7 +158,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
         break;
       }
     }
-    target.append(run);
+    target.append(run, syncedMark);
     newest = new SpareFiller.Progress(target.size(), target.syncs());
     chain.requireNewest(disk); // Only now, since a deleted file takes writes and syncs too.
     synced = new Synced(run.getLast().ticket(), run.getLast().end(), before.vote(), appendedBytes);
@@ -166,6 +168,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private SegmentAppender startSegment(LogPosition start, boolean reset) {
     chain.requireNewest(disk);
     var segment = new Segment(nextNumber, random.nextLong(), reset, start);
+    syncedMark.prepareFor(segment);
     String spare = nextSpare();
     String draft = spare != null ? spare : Segment.fileName(nextNumber, Trimmer.SPARE_SUFFIX);
     try (Disk.File file = spare != null ? disk.open(draft) : disk.create(draft)) {
@@ -207,6 +210,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   @Override
   public void close() {
     filler.close();
+    syncedMark.close();
     closeAppender();
   }
 

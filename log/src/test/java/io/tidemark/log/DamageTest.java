@@ -31,6 +31,8 @@ class DamageTest {
     before.log().saveVote(new Vote(3, "n2"));
     List<LogEntry> written = Entries.fill(before, 3, 30, random);
 
+    disk.delete("synced"); // As a power cut may. With it, the last write's damage is reported too.
+
     disk.flipBit();
     var after = SegmentedLog.open(disk, TINY, random, 0);
 
@@ -123,6 +125,7 @@ class DamageTest {
     var before = SegmentedLog.open(disk, TINY, random, 0);
     before.log().saveVote(new Vote(1, "a", true));
     List<LogEntry> written = Entries.fill(before, 1, 30, random);
+    disk.delete("synced"); // It holds no entry, and the log does without it.
     List<String> files = disk.list().stream().filter(name -> disk.open(name).size() > 0).toList();
     String victim = files.get(random.nextInt(files.size()));
     disk.makeUnreadable(victim, random.nextLong(disk.open(victim).size()));
