@@ -14,7 +14,7 @@ import java.util.List;
  * <p>There are two signs, and neither is enough alone. The first shows that a queue stands at the
  * leader: heartbeats overtake entries on the way to every follower, or the proposals of even its
  * neighbours queue. The second shows that the cause is no new load, which would only follow the
- * lead: the neighbours receive under half as much as they did.
+ * lead: the neighbours receive under half as much as they did. A smaller fall must last longer.
  */
 final class LinkCollapse {
   private final Timing timing;
@@ -28,8 +28,9 @@ final class LinkCollapse {
 
   private boolean suspected;
 
-  /** For how long it has been suspected of late. A pause may clear the queue for a moment. */
-  private long suspectedNanos;
+  // For how long a queue has stood of late, with the rate below a half and below four fifths.
+  private long halvedNanos;
+  private long narrowedNanos;
 
   LinkCollapse(Timing timing, Followers followers, long now) {
     this.timing = timing;
@@ -50,18 +51,30 @@ final class LinkCollapse {
     recentRate += Math.min(1, (double) elapsed / timing.slow()) * (rate - recentRate);
     long memory = recentRate > usualRate ? timing.patience() : timing.backlog();
     usualRate += Math.min(1, (double) elapsed / memory) * (recentRate - usualRate);
-    suspected = 2 * recentRate < usualRate && queuesAtTheLeader(now);
-    long change = suspected ? Math.min(elapsed, timing.heartbeat()) : -elapsed / 4;
-    suspectedNanos = Math.clamp(suspectedNanos + change, 0, timing.lease());
+    boolean halved = 2 * recentRate < usualRate;
+    // News from a far follower is a round trip old, so a pause does not wait for all of it.
+    suspected = halved && queuesAtTheLeader(timing.slow(), 0, now);
+    boolean queues = queuesAtTheLeader(timing.lease() / 4, timing.lease() / 4, now);
+    halvedNanos = lasted(halvedNanos, queues && halved, elapsed, timing.lease());
+    boolean narrowed = queues && 5 * recentRate < 4 * usualRate;
+    narrowedNanos = lasted(narrowedNanos, narrowed, elapsed, timing.patience());
     arrivedBytes = arrived;
     updatedAt = now;
   }
 
-  private boolean queuesAtTheLeader(long now) {
+  /** A pause may clear the queue for a moment, so the time fades and does not start again. */
+  private long lasted(long nanos, boolean holds, long elapsed, long most) {
+    long change = holds ? Math.min(elapsed, timing.heartbeat()) : -elapsed / 4;
+    return Math.clamp(nanos + change, 0, most);
+  }
+
+  private boolean queuesAtTheLeader(long nearNanos, long farNanos, long now) {
     List<Progress> heard =
         followers.all().stream().filter(each -> each.heardWithin(timing.lease(), now)).toList();
     List<Progress> neighbours = heard.stream().filter(each -> each.contact().neighbour()).toList();
-    boolean outward = heard.stream().allMatch(each -> each.overtakenByNanos() > timing.lease() / 4);
+    boolean outward =
+        heard.stream().allMatch(each -> each.overtakenByNanos() > farNanos)
+            && neighbours.stream().allMatch(each -> each.overtakenByNanos() > nearNanos);
     // A far follower may have no clients, and one neighbour alone may have a narrow link itself.
     boolean inward =
         neighbours.stream().allMatch(Progress::proposalsQueue)
@@ -76,6 +89,6 @@ final class LinkCollapse {
 
   /** Whether it has lasted for longer than one retransmission by TCP can explain. */
   boolean isCertain() {
-    return suspectedNanos > timing.poll();
+    return halvedNanos > timing.poll() || narrowedNanos > 2 * timing.lease();
   }
 }

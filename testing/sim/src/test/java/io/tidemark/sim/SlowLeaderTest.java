@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxStatus;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
 import java.util.List;
@@ -72,9 +71,6 @@ class SlowLeaderTest {
 
   @ParameterizedTest
   @CsvSource({"2000, 2", "8000, 3"})
-  @KnownIssue(
-      value = "under light traffic, a leader whose link collapses keeps the lead for seconds",
-      failsWith = "the time to the hand-over")
   void itDoesSoUnderLightTrafficToo(int bytesPerSecond, int limitSeconds) {
     assertHandsOver(5, bytesPerSecond, limitSeconds);
   }
