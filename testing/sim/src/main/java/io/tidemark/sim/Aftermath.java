@@ -127,9 +127,10 @@ final class Aftermath {
     boolean expectsLoss = mostDisksAreLost();
     world.tally().count(branches.hasForked() ? "recover after a fork" : "recover after a loss");
     var operator = new Recoverer(cluster);
-    operator.recover();
+    operator.recover(plan -> contract.wasListed(plan.tail()));
     if (emptyThoseGivenUp() && !await(this::allServe, ofSeconds(3))) {
-      operator.recover(); // The side that was given up was a majority, and is now empty.
+      // The side that was given up was a majority, and is now empty.
+      operator.recover(plan -> contract.wasListed(plan.tail()));
       emptyThoseGivenUp();
     }
     requireService();

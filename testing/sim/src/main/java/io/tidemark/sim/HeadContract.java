@@ -1,12 +1,15 @@
 package io.tidemark.sim;
 
+import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
+import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.sim.Branches.Point;
 import io.tidemark.sim.Violation.Rule;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -24,6 +27,7 @@ final class HeadContract implements HeadKeepers.Judge {
   private final Map<Node, Point> watermarks = new HashMap<>();
   private final Set<Head> knownToAll = new LinkedHashSet<>();
   private final Set<Node> answering = new HashSet<>();
+  private final List<RecoveryPlan.Tail> listed = new ArrayList<>();
   private boolean isSound = true;
 
   HeadContract(Branches branches) {
@@ -33,11 +37,22 @@ final class HeadContract implements HeadKeepers.Judge {
   /** Says whether every loss so far has been made good or given up, so that nothing may stop. */
   void setSound(boolean sound) {
     isSound = sound;
+    listed.clear();
   }
 
   /** From now on no node may commit anything else in this head's place, unless it is given up. */
   void holdAllTo(Head head) {
     knownToAll.add(head);
+  }
+
+  /** Takes what an answer of {@code recover} has said of the end of the best log. */
+  void wasListed(RecoveryPlan.Tail tail) {
+    listed.add(tail);
+  }
+
+  private boolean wasListedAsInDoubt(TxId id) {
+    return listed.stream()
+        .anyMatch(tail -> tail.proved().seqno() < id.seqno() && id.seqno() <= tail.keptSeqno());
   }
 
   @Override
@@ -117,13 +132,14 @@ final class HeadContract implements HeadKeepers.Judge {
               && commit.id().seqno() >= head.termStart();
       // Old disks may have elected a rival in the head's term or a later one. If the log goes on
       // with that rival's entries, it may have committed this one, and no disk need know.
+      // The operator must then have been told.
       var terms = node.storage().log().terms();
       long breakSeqno = terms.firstSeqnoAfter(terms.breakTerm() - 1).orElseThrow();
       boolean rivalTookItOver =
           terms.termAt(breakSeqno - 1) >= head.id().term()
               && terms.truncateAfter(breakSeqno - 1).breakTerm() <= head.id().term();
       Violation.unless(
-          !wasUndone || rivalTookItOver,
+          !wasUndone || (rivalTookItOver && wasListedAsInDoubt(commit.id())),
           Rule.INVALID_IS_GONE,
           node,
           "commits",

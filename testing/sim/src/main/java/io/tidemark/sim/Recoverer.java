@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,12 @@ final class Recoverer {
   }
 
   void recover() {
-    for (int tries = 1; !askAll(); tries++) {
+    recover(_ -> {});
+  }
+
+  /** The same, and passes on each node's answer as soon as it has come. */
+  void recover(Consumer<RecoveryPlan> onAnswer) {
+    for (int tries = 1; !askAll(onAnswer); tries++) {
       Violation.unless(tries < MOST_TRIES, Violation.Rule.PROGRESS, "recover keeps refusing");
     }
   }
@@ -53,7 +59,7 @@ final class Recoverer {
   }
 
   /** Asks each node in turn, as the command does. Returns false at the first refusal. */
-  private boolean askAll() {
+  private boolean askAll(Consumer<RecoveryPlan> onAnswer) {
     Set<String> all = cluster.machines().stream().map(Machine::name).collect(toSet());
     for (Node node : cluster.nodes()) {
       CompletableFuture<Optional<RecoveryPlan>> answer =
@@ -68,6 +74,7 @@ final class Recoverer {
       }
       world.trace("operator", "recovers " + node + ": " + answer.join());
       answer.join().ifPresent(plan -> plan.lost().forEach(lost -> reported.add(lost.id())));
+      answer.join().ifPresent(onAnswer);
       world.run(Duration.ofNanos(world.millis(3, 1500)));
     }
     return true;

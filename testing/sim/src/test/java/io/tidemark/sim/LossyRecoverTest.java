@@ -8,13 +8,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.disk.Disk;
 import io.tidemark.replica.status.ReplicaStatus;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,6 +99,43 @@ class LossyRecoverTest {
     assertThat(recoverFrom(first).finalStatus(id))
         .as("the Invalid write")
         .isNotEqualTo(TxStatus.COMMITTED);
+  }
+
+  /**
+   * Old disks elect a rival leader, which takes the undone write over. Its disk is the same whether
+   * or not a successor has committed that, so the head cannot have it dropped.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anUndoneWriteThatARivalLeaderTookOverIsListedAsInDoubt(boolean itsSideCommitsIt) {
+    List<Machine.Image> snapshots = followers.stream().map(Machine::image).toList();
+    TxId id = strand();
+    s.cluster.heal(followers);
+    Machine signer = s.leader();
+    assertThat(s.status(signer, id).answer()).isEqualTo(TxStatus.INVALID);
+    Head head = s.commitAndSign(signer);
+    s.allowForks();
+    followers.forEach(machine -> machine.goBackTo(snapshots.get(followers.indexOf(machine))));
+    s.cluster.machines().forEach(Machine::powerOff);
+    loseWhatIsOnItsWay();
+    s.cluster.setTap((_, _, message) -> !(message instanceof Message.Ack));
+    s.cluster.heal(s.cluster.machines());
+    s.await("an election", () -> !s.cluster.leaders().isEmpty());
+    Machine rival = s.cluster.leaders().getFirst().machine();
+    s.await("its entry", () -> rival.running().storage().log().durable().term() > id.term());
+    rival.kill();
+    s.cluster.setTap((_, _, _) -> true);
+    if (itsSideCommitsIt) {
+      assertThat(s.leader().running().replicaStatus().finalStatus(id))
+          .isEqualTo(TxStatus.COMMITTED);
+    }
+    s.reconnect(rival, head, signer);
+
+    assertThat(recoverFrom(rival).finalStatus(id)).isNotEqualTo(TxStatus.INVALID);
+
+    RecoveryPlan.Tail tail = plans.getFirst().tail();
+    assertThat(plans.getFirst().lost()).extracting(Missing::id).contains(head.id());
+    assertThat(id.seqno()).isBetween(tail.proved().seqno() + 1, tail.keptSeqno());
   }
 
   @ParameterizedTest
@@ -192,6 +235,39 @@ class LossyRecoverTest {
         .as("it is listed as in doubt")
         .isEqualTo(
             new RecoveryPlan.Tail(new TxId(id.term(), id.seqno() - 1), id.seqno(), id.seqno()));
+  }
+
+  /** So no rule can pass both the test above and the known issue. */
+  @Test
+  void theDiskThatIsLeftHasTheSameBytesWhetherItsLastWriteBecameCommittedOrInvalid() {
+    assertThat(new LossyRecoverTest().filesLeftBy(TxStatus.COMMITTED))
+        .isNotEmpty()
+        .isEqualTo(new LossyRecoverTest().filesLeftBy(TxStatus.INVALID));
+  }
+
+  /** The leader dies while its write is on its way, and only then is that delivered or lost. */
+  private Map<String, ByteBuffer> filesLeftBy(TxStatus fate) {
+    s.network.between(List.of(first), followers, Network.Link::hold);
+    TxId id = requireNonNull(s.write(first).id());
+    s.await("its sync", () -> first.running().storage().log().durable().equals(id));
+    first.kill();
+    if (fate == TxStatus.INVALID) {
+      followers.forEach(Machine::kill);
+    }
+    s.network.between(List.of(first), followers, Network.Link::heal);
+    loseWhatIsOnItsWay();
+    s.cluster.heal(followers);
+    assertThat(s.status(s.leader(), id).answer()).isEqualTo(fate);
+
+    var files = new TreeMap<String, ByteBuffer>();
+    for (String name : first.folder().disk().list()) {
+      try (Disk.File file = first.folder().disk().open(name)) {
+        var bytes = ByteBuffer.allocate((int) file.size());
+        file.read(0, bytes);
+        files.put(name, bytes.flip());
+      }
+    }
+    return files;
   }
 
   private LogPosition positionOf(Machine machine, TxId id) {
