@@ -102,8 +102,9 @@ class LossyRecoverTest {
   }
 
   /**
-   * Old disks elect a rival leader, which takes the undone write over. Its disk is the same whether
-   * or not a successor has committed that, so the head cannot have it dropped.
+   * Old disks elect a rival in the head's term or a later one, which takes the undone write over.
+   * Its disk is the same whether or not a successor has committed that, so the head cannot have it
+   * dropped.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -120,9 +121,12 @@ class LossyRecoverTest {
     loseWhatIsOnItsWay();
     s.cluster.setTap((_, _, message) -> !(message instanceof Message.Ack));
     s.cluster.heal(s.cluster.machines());
-    s.await("an election", () -> !s.cluster.leaders().isEmpty());
+    long term = head.id().term();
+    s.await(
+        "an election",
+        () -> s.cluster.leaders().stream().anyMatch(n -> n.replicaStatus().term() >= term));
     Machine rival = s.cluster.leaders().getFirst().machine();
-    s.await("its entry", () -> rival.running().storage().log().durable().term() > id.term());
+    s.await("its entry", () -> rival.running().storage().log().durable().term() >= term);
     rival.kill();
     s.cluster.setTap((_, _, _) -> true);
     if (itsSideCommitsIt) {
