@@ -15,6 +15,7 @@ import io.tidemark.replica.tail.LoggedRow;
 import io.tidemark.replica.tail.Selection;
 import io.tidemark.replica.tail.Viewer;
 import io.tidemark.store.TablePast;
+import io.tidemark.wire.v1.Event;
 import io.tidemark.wire.v1.EventPage;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -62,13 +63,16 @@ final class EventPages implements FeedPages<EventPage> {
             .min(LoggedRow.LOG_ORDER);
     FeedPosition reached = after;
     try {
-      for (LoggedEvent event : eventsOf(span, sight, access)) {
+      List<LoggedEvent> events = eventsOf(span, sight, access);
+      for (int i = 0; i < events.size(); i++) {
+        LoggedEvent event = events.get(i);
         if (barrier.isPresent() && event.row().follows(barrier.get().position())) {
           break;
         }
         if (event.row().follows(after)) {
-          page.addEvents(event.message());
-          bytes += event.message().getSerializedSize();
+          Event message = event.message(events.subList(i, events.size()));
+          page.addEvents(message);
+          bytes += message.getSerializedSize();
           reached = event.row().position();
           if (bytes >= PAGE_BYTES) {
             return reached;
@@ -78,6 +82,9 @@ final class EventPages implements FeedPages<EventPage> {
     } catch (RuntimeException | LinkageError | StackOverflowError | AssertionError e) {
       if (FeedPages.isPassing(e)) {
         throw e;
+      }
+      if (bytes > 0) {
+        return reached; // The next page meets the failure again.
       }
       // The cause may quote another member's row, so only the log has it.
       host.warn("Application %s failed to make an event after %s".formatted(application, after), e);

@@ -164,13 +164,7 @@ public final class DecodedSpan {
         routedEvents,
         new During<>(type, seqnos),
         () -> {
-          List<LoggedEvent> events = new ArrayList<>();
-          for (LoggedRow row : rowsOf(type.table().name(), seqnos)) {
-            LoggedEvent event = LoggedEvent.of(type, row);
-            if (event != null) {
-              events.add(event);
-            }
-          }
+          List<LoggedEvent> events = LoggedEvent.of(type, rowsOf(type.table().name(), seqnos));
           return new Routed<>(events, type.readRule(), LoggedEvent::audience, owners);
         });
   }

@@ -2,22 +2,30 @@ package io.tidemark.replica.tail;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
+import io.tidemark.api.procedure.RowChange;
+import io.tidemark.store.InBulk;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Event;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An application's event. Its JSON is written when the first reader asks, and then shared. */
 public final class LoggedEvent {
+  private static final int MOST_AHEAD = 256;
+
   private final EventType type;
   private final LoggedRow row;
   private final Bytes audience;
   private volatile @Nullable Event message;
+  private volatile @Nullable Object madeAhead;
 
   private LoggedEvent(EventType type, LoggedRow row, Bytes audience) {
     this.type = type;
@@ -25,13 +33,23 @@ public final class LoggedEvent {
     this.audience = audience;
   }
 
-  /** The row's event, or null if it makes none. */
-  static @Nullable LoggedEvent of(EventType type, LoggedRow row) {
-    Bytes audience =
-        type.audience().equals(EventType.Audience.OF_KEY)
-            ? row.key()
-            : type.audience().keyOf(row.asChange());
-    return audience == null ? null : new LoggedEvent(type, row, audience);
+  /** The events of those rows that make one. */
+  static List<LoggedEvent> of(EventType type, List<LoggedRow> rows) {
+    if (type.audience().equals(EventType.Audience.OF_KEY)) {
+      return rows.stream().map(row -> new LoggedEvent(type, row, row.key())).toList();
+    }
+    InBulk.Audience audiences = InBulk.Audience.of(type.audience());
+    List<RowChange> changes = Lists.transform(rows, LoggedRow::asChange);
+    List<LoggedEvent> events = new ArrayList<>();
+    for (int next = 0; next < rows.size(); ) {
+      for (Bytes audience : audiences.forFirstOf(changes.subList(next, rows.size()))) {
+        LoggedRow row = rows.get(next++);
+        if (audience != null) {
+          events.add(new LoggedEvent(type, row, audience));
+        }
+      }
+    }
+    return events;
   }
 
   public LoggedRow row() {
@@ -42,17 +60,33 @@ public final class LoggedEvent {
     return audience;
   }
 
-  public Event message() {
+  /** The {@code upcoming} events begin with this one, and may have their fields made with it. */
+  public Event message(List<LoggedEvent> upcoming) {
     Event known = message;
     if (known == null) {
-      known = render();
+      known = render(fields(upcoming));
       message = known;
+      madeAhead = null;
     }
     return known;
   }
 
-  private Event render() {
-    byte[] fields = Json.write(type.fields().apply(row.asChange())).array();
+  private Object fields(List<LoggedEvent> upcoming) {
+    if (madeAhead == null && type.fields() instanceof InBulk.Fields bulk) {
+      List<LoggedEvent> alike =
+          upcoming.stream().limit(MOST_AHEAD).filter(each -> each.type.equals(type)).toList();
+      List<@Nullable Object> made =
+          bulk.forFirstOf(Lists.transform(alike, each -> each.row.asChange()));
+      for (int i = 0; i < made.size(); i++) {
+        alike.get(i).madeAhead = made.get(i);
+      }
+    }
+    Object made = madeAhead;
+    return made != null ? made : type.fields().apply(row.asChange());
+  }
+
+  private Event render(Object made) {
+    byte[] fields = Json.write(made).array();
     if (fields[0] != '{') {
       throw new IllegalArgumentException("an event's fields must be a record or a map");
     }

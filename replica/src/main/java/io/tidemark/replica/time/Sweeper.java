@@ -10,6 +10,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.replica.propose.Write;
+import io.tidemark.store.InBulk;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
@@ -173,11 +174,12 @@ public final class Sweeper {
       pages++;
       Instant horizon = now.plus(LOOK_AHEAD);
       List<Row> page = committed.scan(sweep.table(), new KeyRange(from, null), PAGE_ROWS);
-      for (Row row : page) {
-        Instant due = ask(sweep.due()::at, row);
+      List<@Nullable Instant> times = timesOf(page);
+      for (int i = 0; i < page.size(); i++) {
+        Instant due = times.get(i);
         if (due != null
             && due.isBefore(horizon)
-            && notes.add(new Note(due, row.key()))
+            && notes.add(new Note(due, page.get(i).key()))
             && notes.size() > MOST_NOTED / walks.size()) {
           notes.removeLast();
         }
@@ -186,6 +188,18 @@ public final class Sweeper {
         endedAt = null;
         from = page.getLast().key().successor();
       }
+    }
+
+    private List<@Nullable Instant> timesOf(List<Row> page) {
+      InBulk.Due due = InBulk.Due.of(sweep.due());
+      List<@Nullable Instant> times = new ArrayList<>();
+      while (times.size() < page.size()) {
+        List<Row> rest = page.subList(times.size(), page.size());
+        if (ask(_ -> times.addAll(due.forFirstOf(rest)), rest.getFirst()) == null) {
+          times.add(null);
+        }
+      }
+      return times;
     }
 
     boolean isAnyDue(Instant now) {

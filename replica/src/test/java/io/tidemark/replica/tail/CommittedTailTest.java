@@ -215,7 +215,7 @@ class CommittedTailTest {
         new Viewer(new Principal("north", Role.MEMBER)).lookAt(spans, grants, log.entries.size());
     assertThat(sight.events(spans.getFirst(), type, Range.all()))
         .filteredOn(event -> event.row().follows(FeedPosition.parse("1.1.1")))
-        .map(event -> event.message().getJson().toStringUtf8())
+        .map(event -> event.message(List.of(event)).getJson().toStringUtf8())
         .containsExactly(
             "{\"type\":\"paid\",\"txid\":\"1.1\",\"cursor\":\"1.1.3\",\"key\":\"west/north/3\"}");
     assertThatThrownBy(() -> FeedPosition.parse("1.1.x")).hasMessageContaining("cursor");

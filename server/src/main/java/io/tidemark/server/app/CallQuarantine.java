@@ -28,15 +28,13 @@ import org.slf4j.LoggerFactory;
  * withdrawn stands for a day. Each is a {@linkplain RunningCall#fingerprint fingerprint}, with the
  * time at which it expires.
  *
- * <p>A query has no request ID, so its name bars every later one like it. It is therefore only
- * <em>doubted</em> while the heap is not short: the name stands until the node is back, or for
- * {@link #DOUBTED}. The query is then <em>pardoned</em>, but is not doubted again before it has
- * once ended.
+ * <p>A node can crash for many reasons. So a call that is no {@linkplain HeapShare#isThreat threat}
+ * is only <em>doubted</em>: the peers are not told, and the node's next start <em>pardons</em> it.
+ * It is not doubted again before it has once ended.
  */
 public final class CallQuarantine {
   private static final Logger LOG = LoggerFactory.getLogger(CallQuarantine.class);
   private static final Duration KEPT = Duration.ofDays(1);
-  private static final Duration DOUBTED = Duration.ofMinutes(10);
 
   /** A follower's run may just have ended when the leader is asked to repeat it. */
   private static final Duration WITHDRAWAL_WAIT = Duration.ofSeconds(1);
@@ -108,27 +106,26 @@ public final class CallQuarantine {
   /**
    * Takes the calls here that have taken much memory, and says whether the peers must be told.
    *
-   * @param harmless those of them that are queries, unless the heap is short
+   * @param harmless those of them that are no threat
    */
   public synchronized boolean setRunning(Set<String> fingerprints, Set<String> harmless) {
-    Map<String, Long> before = Map.copyOf(running);
-    pardoned.keySet().removeAll(Sets.difference(before.keySet(), fingerprints));
+    Map<String, Long> before = own();
+    pardoned.keySet().removeAll(Sets.difference(running.keySet(), fingerprints));
     running.keySet().retainAll(fingerprints);
-    doubted.retainAll(fingerprints);
-    for (String each : fingerprints) {
-      boolean isDoubted = harmless.contains(each) && !pardoned.containsKey(each);
-      if (isDoubted && !running.containsKey(each)) {
-        doubted.add(each);
-        running.put(each, clock.millis() + DOUBTED.toMillis());
-      } else if (!isDoubted && (doubted.remove(each) || !running.containsKey(each))) {
-        running.put(each, clock.millis() + KEPT.toMillis());
-      }
-    }
-    return !running.equals(before);
+    fingerprints.forEach(each -> running.putIfAbsent(each, clock.millis() + KEPT.toMillis()));
+    doubted.clear();
+    doubted.addAll(Sets.difference(harmless, pardoned.keySet()));
+    return !own().equals(before);
   }
 
   /** What to tell the peers. */
   public synchronized Map<String, Long> own() {
+    Map<String, Long> own = withDoubted();
+    own.keySet().removeAll(doubted);
+    return own;
+  }
+
+  private Map<String, Long> withDoubted() {
     Map<String, Long> own = new HashMap<>(survived);
     own.putAll(running);
     return own;
@@ -154,7 +151,7 @@ public final class CallQuarantine {
     if (!refused.isEmpty() || !pardoned.isEmpty()) {
       update();
     }
-    return new Names(own(), Map.copyOf(peers), Set.copyOf(doubted), Map.copyOf(pardoned));
+    return new Names(withDoubted(), Map.copyOf(peers), Set.copyOf(doubted), Map.copyOf(pardoned));
   }
 
   private void update() {

@@ -3,15 +3,19 @@ package io.tidemark.server.app;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
+import io.tidemark.store.InBulk;
 import io.tidemark.store.engine.EngineException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,11 +24,12 @@ import org.slf4j.LoggerFactory;
  * Stands between the node's threads and one function of an application. Whatever that does, the
  * thread comes back within the time limit, with a result or a {@link RuntimeException}.
  *
- * <p>A function that has overrun is refused for a while, so that it cannot take the limit from a
- * shared thread for row after row. Thread-safe. See journal/application-guard.md.
+ * <p>A function that is slow or overruns is {@linkplain Suspensions refused for a while}.
+ * Thread-safe. See journal/application-guard.md.
  */
 public final class Guard {
-  static final Duration SUSPENSION = Duration.ofSeconds(30);
+  /** A run takes no further argument after this long, so each has nearly the whole limit. */
+  private static final long BULK_NANOS = Duration.ofMillis(2).toNanos();
 
   /** Java cannot end a thread, so a function that keeps this many gets no more. */
   static final int MOST_STUCK = 4;
@@ -36,31 +41,46 @@ public final class Guard {
   private final Duration limit;
   private final LongSupplier nanoClock;
   private final List<GuardedRun<?>> overdue = new ArrayList<>();
-  private long suspendedUntilNanos;
+  private final Suspensions suspensions;
+  private final boolean sharesThreads;
   private long namedUntilNanos;
   private long quietUntilNanos;
   private String lastFault = "";
 
   /** Messages begin with the {@code name}, such as "application shop: its record indexer". */
   Guard(String name, Duration limit, LongSupplier nanoClock) {
+    this(name, limit, nanoClock, true);
+  }
+
+  /** A function whose callers serve only its own application may be as slow as its limit allows. */
+  Guard(String name, Duration limit, LongSupplier nanoClock, boolean sharesThreads) {
+    this.sharesThreads = sharesThreads;
     this.name = name;
     this.limit = limit;
     this.nanoClock = nanoClock;
-    suspendedUntilNanos = nanoClock.getAsLong();
-    namedUntilNanos = suspendedUntilNanos;
-    quietUntilNanos = suspendedUntilNanos;
+    suspensions = new Suspensions(limit, nanoClock);
+    namedUntilNanos = nanoClock.getAsLong();
+    quietUntilNanos = namedUntilNanos;
   }
 
   /** Runs the code on another thread, with {@code loader} as its context class loader. */
   <T extends @Nullable Object> T call(ClassLoader loader, Function<GuardedRun<?>, T> code) {
-    if (isSuspended()) {
-      throw failure("is not run for now, as it has overrun its time limit");
+    return call(loader, () -> name, code);
+  }
+
+  /** The same for code that works on an argument, which is asked for again after an overrun. */
+  <T extends @Nullable Object> T call(
+      ClassLoader loader, Supplier<Object> argument, Function<GuardedRun<?>, T> code) {
+    if (isSuspended() || suspensions.refuses(argument.get())) {
+      throw failure("is not run for now, as it has taken too long");
     }
     var run = new GuardedRun<T>(loader, code);
+    boolean isCharged = sharesThreads;
     try {
       return run.await(limit);
     } catch (TimeoutException e) {
-      suspend(run);
+      noteOverdue(run);
+      isCharged &= suspensions.suspend(argument.get()); // Many readers may have met the same row.
       throw report("overran its time limit of " + limit.toMillis() + " ms", e);
     } catch (ExecutionException e) {
       Throwable thrown = e.getCause() == null ? e : e.getCause();
@@ -72,7 +92,41 @@ public final class Guard {
       }
       TidemarkException failure = report("threw " + thrown.getClass().getName(), thrown);
       throw thrown instanceof RuntimeException unchecked ? unchecked : failure;
+    } finally {
+      long slowNanos = run.slowNanos();
+      if (isCharged && slowNanos > 0) {
+        suspensions.charge(slowNanos);
+      }
     }
+  }
+
+  /** One run for several arguments, as {@link InBulk#forFirstOf} describes. */
+  <A, R> List<@Nullable R> callForFirstOf(
+      ClassLoader loader, List<A> arguments, Function<A, @Nullable R> function) {
+    List<@Nullable R> results = Collections.synchronizedList(new ArrayList<>());
+    var current = new AtomicReference<A>(arguments.getFirst());
+    try {
+      var _ =
+          call(
+              loader,
+              current::get,
+              run -> {
+                long startNanos = System.nanoTime();
+                do {
+                  R result = function.apply(current.get());
+                  run.ifAwaited(() -> results.add(result));
+                } while (results.size() < arguments.size()
+                    && System.nanoTime() - startNanos < BULK_NANOS
+                    && !suspensions.refuses(
+                        current.updateAndGet(_ -> arguments.get(results.size()))));
+                return true;
+              });
+    } catch (RuntimeException e) {
+      if (results.isEmpty()) {
+        throw e;
+      }
+    }
+    return new ArrayList<>(results);
   }
 
   /** What has lately gone wrong. It quotes no row, since every caller may see a node's status. */
@@ -98,12 +152,11 @@ public final class Guard {
   }
 
   private synchronized boolean isSuspended() {
-    return nanoClock.getAsLong() - suspendedUntilNanos < 0 || stuck() >= MOST_STUCK;
+    return suspensions.refusesAll() || stuck() >= MOST_STUCK;
   }
 
-  private synchronized void suspend(GuardedRun<?> run) {
+  private synchronized void noteOverdue(GuardedRun<?> run) {
     overdue.add(run);
-    suspendedUntilNanos = nanoClock.getAsLong() + SUSPENSION.toNanos();
   }
 
   private int stuck() {

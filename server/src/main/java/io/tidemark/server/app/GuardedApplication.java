@@ -18,9 +18,9 @@ import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.InBulk;
 import io.tidemark.store.os.ContextLoader;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -106,6 +106,7 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
   public void total(Table table, Row row, ObjLongConsumer<String> totals) {
     collect(
         guard("the total of table " + table.name()),
+        row,
         out -> code.total(table, row, (sum, amount) -> out.add(() -> totals.accept(sum, amount))));
   }
 
@@ -119,9 +120,18 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
   }
 
   private Guard guard(String function) {
+    return guard(function, true);
+  }
+
+  private Guard guard(String function, boolean sharesThreads) {
     return guards.computeIfAbsent(
         function,
-        _ -> new Guard("application " + name + ": " + function, TIME_LIMIT, System::nanoTime));
+        _ ->
+            new Guard(
+                "application " + name + ": " + function,
+                TIME_LIMIT,
+                System::nanoTime,
+                sharesThreads));
   }
 
   private Table guardTable(Table table) {
@@ -142,7 +152,8 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
         (key, value) ->
             loader.equals(Thread.currentThread().getContextClassLoader())
                 ? own.indexKey(key, value)
-                : guard.<@Nullable Bytes>call(loader, _ -> own.indexKey(key, value)),
+                : guard.<@Nullable Bytes>call(
+                    loader, () -> List.of(key, value), _ -> own.indexKey(key, value)),
         guardRule(index.readRule(), what));
   }
 
@@ -151,7 +162,8 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
     Guard guard = guard("the read rule of " + of);
     if (!(rule instanceof OwnerRule owned)) {
       return (caller, key, state) ->
-          guard.call(loader, run -> rule.allows(caller, key, new RelayedReader(state, run)));
+          guard.call(
+              loader, () -> key, run -> rule.allows(caller, key, new RelayedReader(state, run)));
     }
     OwnerRule.Grants grants = owned.grants();
     return grants == null
@@ -159,29 +171,33 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
         : owned.orGranted(
             (caller, owner, state) ->
                 guard.call(
-                    loader, run -> grants.allow(caller, owner, new RelayedReader(state, run))));
+                    loader,
+                    () -> owner,
+                    run -> grants.allow(caller, owner, new RelayedReader(state, run))));
   }
 
   private Sweep guardSweep(Sweep sweep) {
-    Guard guard = guard("the sweep of table " + sweep.table().name());
+    Guard guard = guard("the sweep of table " + sweep.table().name(), /* sharesThreads= */ false);
+    InBulk.Due due = rows -> guard.callForFirstOf(loader, rows, sweep.due()::at);
     return new Sweep(
         guardTable(sweep.table()),
         sweep.procedure(),
-        row -> guard.<@Nullable Instant>call(loader, _ -> sweep.due().at(row)),
-        row -> guard.call(loader, _ -> written(sweep.arguments().apply(row))));
+        due,
+        row -> guard.call(loader, () -> row, _ -> written(sweep.arguments().apply(row))));
   }
 
   private EventType guardEvents(EventType type) {
     String what = "the event of table " + type.table().name();
     Guard guard = guard(what);
+    InBulk.Fields fields =
+        rows -> guard.callForFirstOf(loader, rows, row -> written(type.fields().apply(row)));
+    InBulk.Audience audience = rows -> guard.callForFirstOf(loader, rows, type.audience()::keyOf);
     return new EventType(
         type.name(),
         guardTable(type.table()),
-        change -> guard.call(loader, _ -> written(type.fields().apply(change))),
+        fields,
         guardRule(type.readRule(), what),
-        type.audience().equals(EventType.Audience.OF_KEY)
-            ? type.audience()
-            : change -> guard.<@Nullable Bytes>call(loader, _ -> type.audience().keyOf(change)));
+        type.audience().equals(EventType.Audience.OF_KEY) ? type.audience() : audience);
   }
 
   /** Writing an object as JSON runs its accessors, which are the application's code too. */
@@ -190,10 +206,11 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
   }
 
   /** Runs a function, and hands on what it has put out only once it has returned. */
-  private void collect(Guard guard, Consumer<Outputs> function) {
+  private void collect(Guard guard, Object row, Consumer<Outputs> function) {
     List<Runnable> outputs =
         guard.call(
             loader,
+            () -> row,
             _ -> {
               var out = new Outputs(new ArrayList<>());
               function.accept(out);
@@ -225,7 +242,7 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
 
     @Override
     public void index(Table table, Bytes key, Bytes value, Postings postings) {
-      collect(guard, out -> own.index(table, key, value, new HeldPostings(postings, out)));
+      collect(guard, key, out -> own.index(table, key, value, new HeldPostings(postings, out)));
     }
   }
 

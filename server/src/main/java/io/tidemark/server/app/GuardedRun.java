@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Throwables;
 import io.tidemark.api.VersionNotYetKnown;
+import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.ContextLoader;
 import io.tidemark.store.os.ProcessorWait;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,23 +45,30 @@ final class GuardedRun<T extends @Nullable Object> {
                   new SynchronousQueue<>(),
                   Thread.ofPlatform().daemon().name("application").factory()));
 
+  private static final long POLL_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** What only the running thread can make. */
+  private record Begun(ProcessorWait processorWait, Brake brake) {}
+
   private final FutureTask<T> result;
   private final BlockingQueue<FutureTask<?>> errands = new LinkedTransferQueue<>();
-
-  /** Null until the run has begun. */
-  private volatile @Nullable ProcessorWait processorWait;
-
-  private volatile boolean hasEnded;
+  private volatile @Nullable Begun begun;
   private boolean isAwaited = true;
+  private @Nullable HeapShare heap;
+
+  /** The charged time without the node's reads, and without waits that ended within a poll. */
+  private long ownNanos;
 
   GuardedRun(ClassLoader loader, Function<GuardedRun<?>, T> code) {
     result =
         new FutureTask<>(
             () -> {
-              processorWait = ProcessorWait.fromNow();
+              var brake = new Brake();
+              begun = new Begun(ProcessorWait.fromNow(), brake);
               try (var _ = ContextLoader.use(loader)) {
                 return code.apply(this);
               } finally {
+                brake.end();
                 VersionNotYetKnown.throwIfRaised();
               }
             });
@@ -72,21 +81,27 @@ final class GuardedRun<T extends @Nullable Object> {
     try {
       for (long chargedNanos = 0; ; ) {
         long startNanos = System.nanoTime();
+        FutureTask<?> errand = null;
         try {
           if (result.isDone()) {
             return result.get();
           }
-          FutureTask<?> errand = errands.poll(SLICE_NANOS, NANOSECONDS);
+          errand = errands.poll(POLL_NANOS, NANOSECONDS);
           if (errand != null) {
             errand.run();
           }
         } catch (InterruptedException _) {
           wasInterrupted = true;
         }
-        ProcessorWait wait = processorWait;
-        if (wait != null && !result.isDone()) {
-          chargedNanos += Math.min(System.nanoTime() - startNanos, SLICE_NANOS);
-          if (wait.exceeds(chargedNanos, limit)) {
+        Begun run = begun;
+        if (run != null && !result.isDone()) {
+          long sliceNanos = Math.min(System.nanoTime() - startNanos, SLICE_NANOS);
+          chargedNanos += sliceNanos;
+          ownNanos += errand == null ? sliceNanos : 0;
+          watchHeap(run.brake);
+          if (run.processorWait.exceeds(chargedNanos, limit)) {
+            leave(); // First, as what it returns after an interrupt may be wrong.
+            Thread.ofVirtual().start(() -> windDown(run.brake, limit));
             throw new TimeoutException();
           }
         }
@@ -99,15 +114,37 @@ final class GuardedRun<T extends @Nullable Object> {
     }
   }
 
+  /** After the wait: what the function itself took, or zero if one pause could explain that. */
+  long slowNanos() {
+    Begun run = begun;
+    return run != null && run.processorWait.exceeds(ownNanos, Duration.ofNanos(SLICE_NANOS))
+        ? ownNanos
+        : 0;
+  }
+
+  private void watchHeap(Brake brake) {
+    if (heap == null) {
+      heap = new HeapShare(brake);
+    }
+    heap.look();
+  }
+
+  /** Looks after a run that was given up, until it ends or has to be stopped. */
+  private void windDown(Brake brake, Duration limit) {
+    long polls = limit.toNanos() * (Brake.TIME_LIMITS_BEFORE_A_STOP - 1) / POLL_NANOS;
+    for (; polls > 0 && !hasEnded(); polls--) {
+      brake.interrupt();
+      watchHeap(brake);
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    brake.stop();
+    brake.interrupt();
+  }
+
   /** For the running function: has the waiting thread do this. Throws if that has gone. */
   <R extends @Nullable Object> R onNodesThread(Supplier<R> work) {
     var errand = new FutureTask<R>(work::get);
-    synchronized (this) {
-      if (!isAwaited) {
-        throw new CancellationException("the call is over");
-      }
-      errands.add(errand);
-    }
+    ifAwaited(() -> errands.add(errand));
     try {
       return errand.get();
     } catch (InterruptedException _) {
@@ -119,19 +156,25 @@ final class GuardedRun<T extends @Nullable Object> {
     }
   }
 
+  /** For the running function: does this, or throws if the run has been given up. */
+  synchronized void ifAwaited(Runnable action) {
+    if (!isAwaited) {
+      throw new CancellationException("the call is over");
+    }
+    action.run();
+  }
+
   boolean hasEnded() {
-    return hasEnded;
+    return result.isDone();
   }
 
   private void run() {
     result.run();
-    hasEnded = true;
     errands.add(result); // It does not run twice, and only wakes the waiting thread.
   }
 
   private synchronized void leave() {
     isAwaited = false;
-    result.cancel(true);
     errands.forEach(errand -> errand.cancel(false));
   }
 }

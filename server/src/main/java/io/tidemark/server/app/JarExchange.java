@@ -16,9 +16,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,10 @@ public final class JarExchange {
     long changes = StoredJars.changeCount(committed);
     if (changes != changesRead) {
       stored = StoredJars.versions(committed);
+      Set<String> wanted = new HashSet<>();
+      stored.forEach(row -> wanted.add(row.key().asUtf8()));
+      Deployment.all(committed).values().forEach(each -> wanted.addAll(each.versionsInUse()));
+      library.keepLoadedOnly(wanted);
       changesRead = changes;
     }
     for (Row row : stored) {

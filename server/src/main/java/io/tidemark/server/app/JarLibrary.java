@@ -20,7 +20,6 @@ import io.tidemark.store.app.StoredJars;
 import io.tidemark.store.app.StoredVersion;
 import io.tidemark.store.app.StoredVersion.StoredJar;
 import java.io.IOException;
-import java.net.URL;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -59,9 +58,7 @@ import org.slf4j.LoggerFactory;
 public final class JarLibrary implements Library {
   private static final Logger LOG = LoggerFactory.getLogger(JarLibrary.class);
 
-  /**
-   * A node holds the versions that it was last started with, so many that a frame can name them.
-   */
+  /** A node holds its newest versions, so many that a frame can name them. */
   private static final int MOST_VERSIONS = 256;
 
   private static final Duration LOADING_LIMIT = Duration.ofSeconds(30);
@@ -85,6 +82,7 @@ public final class JarLibrary implements Library {
   private final Map<String, Guard> loadings = new ConcurrentHashMap<>();
   private final AtomicInteger additions = new AtomicInteger();
   private volatile HeldVersions holdings;
+  private Set<String> wanted = Set.of();
 
   /** Copies and loads the listed jars, and takes stock of the earlier ones. */
   public JarLibrary(Path folder, List<Path> jars, BuiltIn builtIn) throws IOException {
@@ -198,10 +196,33 @@ public final class JarLibrary implements Library {
     var manifest = new Manifest(hashes, version.providers(), names, version.inLib());
     store(folder.resolve(version.name() + ".json"), Json.write(manifest).array());
     loaded.put(version.name(), applications);
+    makeRoomFor(version.name());
     manifests.put(version.name(), manifest);
     holdings = takeStock();
     additions.incrementAndGet();
     LOG.info("Loaded {}, version {}, from the state", names, version.name());
+  }
+
+  /** Lets go of the code of all but these versions and the listed ones, until it is asked for. */
+  synchronized void keepLoadedOnly(Set<String> versions) {
+    wanted = versions;
+    loaded.keySet().removeIf(this::isSpare);
+    loadings.keySet().removeIf(this::isSpare);
+  }
+
+  private void makeRoomFor(String version) {
+    if (manifests.size() >= MOST_VERSIONS && !manifests.containsKey(version)) {
+      manifests.keySet().stream()
+          .filter(this::isSpare)
+          .min(
+              Comparator.comparingLong(
+                  each -> folder.resolve(each + ".json").toFile().lastModified()))
+          .ifPresent(manifests::remove);
+    }
+  }
+
+  private boolean isSpare(String version) {
+    return !wanted.contains(version) && !listed.containsValue(version);
   }
 
   private List<Application> withBuiltIn(List<? extends Application> own) {
@@ -336,11 +357,7 @@ public final class JarLibrary implements Library {
 
   private List<GuardedApplication> load(List<String> jars, List<String> providers)
       throws IOException {
-    URL[] urls = new URL[jars.size()];
-    for (int i = 0; i < urls.length; i++) {
-      urls[i] = jar(jars.get(i)).toUri().toURL();
-    }
-    var loader = new ApplicationLoader(urls, builtIn.release());
+    var loader = new ApplicationLoader(jars.stream().map(this::jar).toList(), builtIn.release());
     return loadings
         .computeIfAbsent(
             StoredVersion.nameOf(jars),

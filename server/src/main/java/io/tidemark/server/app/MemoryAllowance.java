@@ -2,10 +2,6 @@ package io.tidemark.server.app;
 
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryUsage;
-import java.util.Objects;
 
 /**
  * What a page of a query may allocate, garbage included, so that it ends well before it would
@@ -25,17 +21,5 @@ public final class MemoryAllowance {
 
   public boolean isSpent() {
     return THREADS.getThreadAllocatedBytes(threadId) - startBytes > SUSPECT_BYTES / 3;
-  }
-
-  /** Whether the latest collections have left over half of the heap in use. */
-  public static boolean isHeapShort() {
-    long keptBytes =
-        ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP)
-            .map(MemoryPoolMXBean::getCollectionUsage)
-            .filter(Objects::nonNull)
-            .mapToLong(MemoryUsage::getUsed)
-            .sum();
-    return keptBytes > Runtime.getRuntime().maxMemory() / 2;
   }
 }

@@ -1,19 +1,21 @@
 package io.tidemark.server.node;
 
+import com.google.common.collect.Sets;
 import com.google.common.util.concurrent.RateLimiter;
-import com.sun.management.ThreadMXBean;
 import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.app.CallQuarantine;
+import io.tidemark.server.app.HeapShare;
 import io.tidemark.server.app.MemoryAllowance;
+import io.tidemark.store.os.Brake;
 import io.tidemark.store.txn.time.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
 import io.tidemark.store.watch.RunningCall;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -22,16 +24,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Looks at the running procedures a hundred times a second. One that takes much memory becomes a
  * {@linkplain CallQuarantine suspect}, and a rerun or query that is overdue is interrupted. The
- * proposer does that for first runs.
+ * proposer does that for first runs. A run that fills the heap, or goes on and on, is stopped.
  */
 final class CallWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CallWatcher.class);
   private static final long LOOK_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** When a run was first seen, and how much its thread had allocated by then. */
-  private record FirstSeen(long nanos, long allocatedBytes) {}
+  /** When a run was first seen, and what it has allocated since. */
+  private record FirstSeen(long nanos, HeapShare heap) {}
 
-  private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private final CallMonitor monitor;
   private final CallQuarantine quarantine;
   private final RunningClock clock;
@@ -68,25 +69,31 @@ final class CallWatcher implements AutoCloseable {
     long nowNanos = clock.nowNanos();
     Map<RunningCall, FirstSeen> running = new HashMap<>();
     Set<String> greedy = new HashSet<>();
-    Set<String> harmless = new HashSet<>();
+    Set<String> threats = new HashSet<>();
     for (RunningCall call : monitor.running()) {
-      long allocated = threads.getThreadAllocatedBytes(call.threadId());
-      FirstSeen first = seen.getOrDefault(call, new FirstSeen(nowNanos, allocated));
+      FirstSeen first =
+          Objects.requireNonNullElseGet(
+              seen.get(call), () -> new FirstSeen(nowNanos, new HeapShare(call.brake())));
       running.put(call, first);
-      if (allocated - first.allocatedBytes() > MemoryAllowance.SUSPECT_BYTES) {
+      first.heap().look();
+      if (first.heap().isLarge()) {
         greedy.add(call.fingerprint());
-        if (call.kind() == RunningCall.Kind.QUERY && !MemoryAllowance.isHeapShort()) {
-          harmless.add(call.fingerprint());
+        if (first.heap().isThreat()) {
+          threats.add(call.fingerprint());
         }
+      }
+      if (call.hasUsedUp(
+          timeLimit.multipliedBy(Brake.TIME_LIMITS_BEFORE_A_STOP), nowNanos - first.nanos())) {
+        call.brake().stop();
       }
       if (call.hasUsedUp(timeLimit, nowNanos - first.nanos())
           && call.kind() != RunningCall.Kind.FIRST_RUN) {
-        call.interrupt();
+        call.brake().interrupt();
         warn("Procedure {} is past its time limit, for {}", call.procedure(), call.caller().name());
       }
     }
     seen = running;
-    suspect(greedy, harmless);
+    suspect(greedy, Sets.difference(greedy, threats));
     return LOOK_NANOS;
   }
 

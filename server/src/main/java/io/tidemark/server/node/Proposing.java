@@ -14,6 +14,7 @@ import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
 import io.tidemark.server.thread.Workers;
+import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.Scheduler;
 import io.tidemark.wire.v1.PeerProposal;
 import io.tidemark.wire.v1.PeerSequenced;
@@ -179,8 +180,8 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   private void execute(int number) {
     Runner runner = runners[number];
     if (runner == null) {
-      runner =
-          proposer.join().newRunner(number >= FIRST_EXECUTORS, Thread.currentThread()::interrupt);
+      Thread thread = Thread.currentThread();
+      runner = proposer.join().newRunner(number >= FIRST_EXECUTORS, () -> Brake.interrupt(thread));
       runners[number] = runner;
     }
     Runner.Step step;

@@ -1,22 +1,35 @@
 package io.tidemark.server.app;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
+import com.google.common.reflect.ClassPath;
+import io.tidemark.store.os.Brake;
 import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
 import javax.tools.ToolProvider;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationLoaderTest {
-  /** Its branches meet in a type of its own, which the rewriting must look up. */
+  /** Its branches meet in a type of its own, which the stack maps must still name. */
   private static final String QUITTER =
       """
       public class Quitter implements java.util.function.IntFunction<Object> {
@@ -31,7 +44,17 @@ class ApplicationLoaderTest {
             case 1 -> System.exit(1);
             case 2 -> Runtime.getRuntime().exit(2);
             case 3 -> halt.run();
+            case 4 -> java.util.stream.IntStream.of(4).forEach(System::exit);
+            case 5 -> java.util.stream.IntStream.of(5).forEach(Runtime.getRuntime()::halt);
             default -> {}
+          }
+          try {
+            var exit = System.class.getMethod("exit", int.class);
+            if (how == 6) exit.invoke(null, 6);
+            if (how == 7) java.lang.invoke.MethodHandles.lookup().unreflect(exit).invoke(7);
+            Base.class.getDeclaredMethod("name").invoke(base);
+          } catch (Throwable e) {
+            return e.getMessage();
           }
           return base.name();
         }
@@ -41,20 +64,119 @@ class ApplicationLoaderTest {
   @Test
   void codeThatWouldEndTheProcessThrowsAndTheRestRunsAsWritten(@TempDir Path folder)
       throws Exception {
-    Path source = Files.writeString(folder.resolve("Quitter.java"), QUITTER);
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
-        .isZero();
-
-    try (var loader =
-        new ApplicationLoader(new URL[] {folder.toUri().toURL()}, getClass().getClassLoader())) {
+    try (var loader = load(folder, "Quitter", QUITTER)) {
       var quitter = (IntFunction<?>) loader.loadClass("Quitter").getConstructor().newInstance();
 
       assertThat(quitter.apply(0)).isEqualTo("went on");
-      for (int how : new int[] {1, 2, 3}) {
+      for (int how : new int[] {1, 2, 3, 4, 5}) {
         assertThatThrownBy(() -> quitter.apply(how))
             .hasMessage("an application may not end its node, with status " + how);
       }
+      assertThat(List.of(quitter.apply(6), quitter.apply(7)))
+          .allMatch("an application may not end its node by reflection"::equals);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "while (true) {}",
+        "while (true) { try { Thread.sleep(1); deep(1); } catch (Throwable e) {} }",
+        "deep(200);",
+        "java.util.stream.Stream.generate(() -> 1).forEach(each -> {});"
+      })
+  void anEndlessRunGivesItsThreadBack(String body, @TempDir Path folder) throws Exception {
+    String source =
+        """
+        public class Endless implements Runnable {
+          static long deep(int n) { return n == 0 ? 1 : deep(n - 1) + deep(n - 1); }
+          public void run() { %s }
+        }
+        """;
+    try (var loader = load(folder, "Endless", source.replace("%s", body))) {
+      var endless = (Runnable) loader.loadClass("Endless").getConstructor().newInstance();
+
+      assertThat(overrun(loader, endless)).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  void anOverrunSpoilsNoClassThatIsBeingInitialised(@TempDir Path folder) throws Exception {
+    String source =
+        """
+        public class Lazy extends java.util.concurrent.Semaphore implements Runnable {
+          static Lazy gate;
+          public Lazy() { super(0); gate = this; }
+          static class Slow {
+            static {
+              try { gate.acquire(); } catch (InterruptedException e) { throw new Error(e); }
+            }
+          }
+          public void run() { new Slow(); }
+        }
+        """;
+    try (var loader = load(folder, "Lazy", source)) {
+      var gate = (Semaphore) loader.loadClass("Lazy").getConstructor().newInstance();
+      var isInterruptedAfterwards =
+          new FutureTask<>(
+              () -> {
+                ((Runnable) gate).run();
+                return Thread.interrupted();
+              });
+      Thread user = Thread.ofPlatform().start(isInterruptedAfterwards);
+      while (!gate.hasQueuedThreads()) {
+        Thread.sleep(1);
+      }
+
+      Brake.interrupt(user);
+      gate.release();
+
+      assertThat(isInterruptedAfterwards.get()).isTrue();
+      assertThatCode(((Runnable) gate)::run).doesNotThrowAnyException();
+    }
+  }
+
+  /** Old and new compilers' code, with many mentions of classes that are not there. */
+  @ParameterizedTest
+  @ValueSource(classes = {Splitter.class, Assertions.class, ObjectMapper.class})
+  void aRealLibraryPassesTheVerifierAsItDoesUnchanged(Class<?> inLibrary) throws Exception {
+    Path jar = Path.of(inLibrary.getProtectionDomain().getCodeSource().getLocation().toURI());
+    ClassLoader platform = ClassLoader.getPlatformClassLoader();
+    try (var plain = new URLClassLoader(new URL[] {jar.toUri().toURL()}, platform);
+        var rewriting = new ApplicationLoader(List.of(jar), platform)) {
+      assertThat(ClassPath.from(plain).getAllClasses())
+          .hasSizeGreaterThan(100)
+          .allSatisfy(
+              each ->
+                  assertThat(link(each.getName(), rewriting))
+                      .isEqualTo(link(each.getName(), plain)));
+    }
+  }
+
+  private static String link(String name, ClassLoader loader) {
+    try {
+      return name + " has " + loader.loadClass(name).getDeclaredMethods().length;
+    } catch (ClassNotFoundException | NoClassDefFoundError e) {
+      return name + " needs another jar";
+    }
+  }
+
+  /** Has a guard give the code up. The result completes when that has ended. */
+  private static CompletableFuture<Boolean> overrun(ClassLoader loader, Runnable code) {
+    var ended = new CompletableFuture<Boolean>();
+    var guard = new Guard("f", Duration.ofMillis(100), System::nanoTime);
+    assertThatThrownBy(
+            () -> guard.call(loader, _ -> ended.complete(catchThrowable(code::run) != null)))
+        .hasMessageContaining("overran");
+    return ended;
+  }
+
+  private ApplicationLoader load(Path folder, String name, String source) throws Exception {
+    Path file = Files.writeString(folder.resolve(name + ".java"), source);
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, file.toString()))
+        .isZero();
+    runTool(folder, "jar cf own.jar .");
+    return new ApplicationLoader(List.of(folder.resolve("own.jar")), getClass().getClassLoader());
   }
 
   private static void runTool(Path folder, String command) throws Exception {
@@ -74,7 +196,7 @@ class ApplicationLoaderTest {
     runTool(folder, "jar cfm quit.jar manifest quit");
     runTool(folder, "keytool -genkeypair -keystore keys -storepass secret -keyalg EC -dname CN=a");
     runTool(folder, "jarsigner -keystore keys -storepass secret quit.jar mykey");
-    URL[] jars = {folder.resolve("quit.jar").toUri().toURL()};
+    List<Path> jars = List.of(folder.resolve("quit.jar"));
 
     try (var loader = new ApplicationLoader(jars, getClass().getClassLoader())) {
       Class<?> type = loader.loadClass("quit.Quitter");

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.watch.RunningCall;
 import java.io.IOException;
@@ -93,30 +92,6 @@ class CallQuarantineTest {
   }
 
   @Test
-  void oneCrashBarsAQueryOnlyUntilItsNodeIsBack() {
-    CallQuarantine peer = start("peer");
-    peer.hear("victim", crashDuringQuery().own());
-    assertThatThrownBy(() -> peer.refuseIfSuspect(call(""))).hasMessageContaining("hog");
-
-    CallQuarantine restarted = start("victim");
-    peer.hear("victim", restarted.own());
-
-    assertRuns(restarted, call(""));
-    assertRuns(peer, call(""));
-  }
-
-  @Test
-  void aNodeThatStaysAwayBarsAQueryForTenMinutes() {
-    CallQuarantine peer = start("peer");
-    peer.hear("victim", crashDuringQuery().own());
-
-    now = now.plus(Duration.ofMinutes(11));
-    peer.save();
-
-    assertRuns(peer, call(""));
-  }
-
-  @Test
   void twoCrashesInARowConvictAQuery() {
     var _ = crashDuringQuery();
     var _ = crashDuringQuery();
@@ -137,9 +112,6 @@ class CallQuarantineTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "While a crashed node is away, the others refuse the large query that it was running",
-      failsWith = "took much of a node's memory")
   void anInnocentQueryIsAnsweredWhileItsNodeIsAway() {
     CallQuarantine peer = start("peer");
     peer.hear("victim", crashDuringQuery().own());
@@ -148,12 +120,10 @@ class CallQuarantineTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "Any crash during a large write bars its request ID for a day",
-      failsWith = "took much of a node's memory")
   void anInnocentWriteCanBeResentAfterACrash() {
     CallQuarantine victim = start("victim");
-    victim.setRunning(Set.of(call("1").fingerprint()), Set.of());
+    Set<String> write = Set.of(call("1").fingerprint());
+    victim.setRunning(write, write);
     victim.save();
 
     assertRuns(start("victim"), call("1"));

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.known.KnownIssue;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,7 +33,7 @@ class GuardTest {
     for (int stuck = 0; stuck <= Guard.MOST_STUCK; stuck++) {
       assertThatThrownBy(() -> strict.call(LOADER, _ -> release.join()))
           .hasMessageContaining(stuck < Guard.MOST_STUCK ? "overran" : "not run for now");
-      nanos.addAndGet(Guard.SUSPENSION.toNanos());
+      nanos.addAndGet(Suspensions.FIRST.toNanos() << stuck);
     }
   }
 
@@ -79,10 +80,6 @@ class GuardTest {
   }
 
   @Test
-  @KnownIssue(
-      value =
-          "A function that is slow on every row, but never overruns, delays others on its thread",
-      failsWith = "calls before the first refusal")
   void aFunctionThatIsAlwaysSlowIsSuspendedToo() {
     var guard = new Guard("f", GuardedApplication.TIME_LIMIT, System::nanoTime);
     Duration each = GuardedApplication.TIME_LIMIT.dividedBy(10);
@@ -101,5 +98,21 @@ class GuardTest {
     }
 
     assertThat(calls).as("calls before the first refusal").isLessThan(20);
+  }
+
+  @Test
+  void aFailureAmongManyArgumentsIsThatOfItsOwn() {
+    List<Integer> numbers = List.of(1, 2, 0, 3);
+    List<Object> results = new ArrayList<>();
+    while (results.size() < numbers.size()) {
+      try {
+        results.addAll(
+            patient.callForFirstOf(LOADER, numbers.subList(results.size(), 4), n -> 6 / n));
+      } catch (ArithmeticException e) {
+        results.add("failed");
+      }
+    }
+
+    assertThat(results).containsExactly(6, 3, "failed", 2);
   }
 }

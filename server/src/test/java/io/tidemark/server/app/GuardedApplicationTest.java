@@ -19,7 +19,6 @@ import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.RowChange;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.embedded.EmbeddedStore;
 import java.io.IOException;
@@ -287,9 +286,6 @@ class GuardedApplicationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A row on which a function hangs keeps it from its application's other rows",
-      failsWith = "is not run for now")
   void aRowOnWhichASweepHangsCostsOnlyThatRow() {
     var isFirst = new AtomicBoolean(true);
     var release = new CompletableFuture<Boolean>();

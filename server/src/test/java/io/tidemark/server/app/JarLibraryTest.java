@@ -16,7 +16,6 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.app.StoredVersion;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -281,9 +280,6 @@ class JarLibraryTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A node keeps every version that it has loaded until it restarts",
-      failsWith = "versions held while running")
   void aRunningNodeHoldsNoMoreVersionsThanARestartedOne() throws IOException {
     JarLibrary running = start();
     for (int build = 0; build < 260; build++) {

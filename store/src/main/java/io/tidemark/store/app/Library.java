@@ -3,7 +3,10 @@ package io.tidemark.store.app;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The versions of applications that this node can run. None ever changes or goes. Thread-safe. */
+/**
+ * The versions of applications that this node can run. None ever changes, and none goes while it is
+ * in use. Thread-safe.
+ */
 public interface Library {
   HeldVersions holdings();
 

@@ -56,7 +56,7 @@ public final class CallMonitor {
   /** On the thread that began it. */
   public void end(RunningCall call, long nanos) {
     slot().setRelease(null);
-    call.end();
+    call.brake().end();
     Known known = procedures.get(call.procedure());
     if (known == null) {
       known = procedures.computeIfAbsent(call.procedure(), this::meet);

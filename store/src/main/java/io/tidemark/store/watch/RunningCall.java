@@ -4,6 +4,7 @@ import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
+import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.ProcessorWait;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -24,10 +25,8 @@ public final class RunningCall {
   private final Principal caller;
   private final @Nullable Bytes requestId;
   private final Kind kind;
-  private final Thread thread = Thread.currentThread();
+  private final Brake brake = new Brake();
   private volatile ProcessorWait processorWait = ProcessorWait.NONE;
-  private boolean isOver;
-  private boolean wasInterrupted;
 
   /** Make it on the thread that runs the procedure. */
   public RunningCall(
@@ -60,8 +59,8 @@ public final class RunningCall {
     return processorWait.exceeds(elapsedNanos, limit);
   }
 
-  public long threadId() {
-    return thread.threadId();
+  public Brake brake() {
+    return brake;
   }
 
   /** The procedure, a space, and a hash that is equal for every resend of the call, on any node. */
@@ -73,20 +72,5 @@ public final class RunningCall {
         .putInt(id.length())
         .putBytes(id.array());
     return procedure + " " + hasher.putBytes(arguments.array()).hash();
-  }
-
-  /** Interrupts its thread, unless that has gone on to other work. */
-  public synchronized void interrupt() {
-    if (!isOver) {
-      wasInterrupted = true;
-      thread.interrupt();
-    }
-  }
-
-  synchronized void end() {
-    isOver = true;
-    if (wasInterrupted) {
-      var _ = Thread.interrupted();
-    }
   }
 }

@@ -32,6 +32,7 @@ import io.tidemark.store.StoredReader;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RememberedKeys;
+import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.ContextLoader;
 import io.tidemark.store.os.ProcessorWait;
 import io.tidemark.store.os.StackRoom;
@@ -840,6 +841,7 @@ final class TransactionContext implements StoredTransaction {
 
   private StoredTable enter(Table table) {
     requireUsable();
+    Brake.obey(); // For the built-in applications, whose code is not rewritten.
     insideOperation = true;
     step();
     return catalog().stored(table);

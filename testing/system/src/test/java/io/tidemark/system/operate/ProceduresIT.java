@@ -7,6 +7,7 @@ import io.tidemark.admin.Await;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.client.Answer;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
@@ -15,6 +16,7 @@ import io.tidemark.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +125,47 @@ class ProceduresIT {
         .isInstanceOfSatisfying(
             TidemarkException.class,
             e -> assertThat(e.code()).isEqualTo(ErrorCode.PROCEDURE_FAILED));
+    assertThat(dead()).isEmpty();
+  }
+
+  /** It is compiled here, since a node rewrites no class that is on its class path. */
+  @Test
+  void norDoesOneThatFillsItBitByBit() throws IOException {
+    Files.writeString(
+        folder.resolve("Glutton.java"),
+        """
+        import io.tidemark.api.procedure.*;
+        import java.util.*;
+
+        public class Glutton implements Application {
+          public String name() { return "glutton"; }
+          public List<Table> tables() { return List.of(); }
+          public List<Procedure<?>> procedures() {
+            return List.of(new Procedure<>("eat", Boolean.class, (_, _) -> {
+              List<byte[]> kept = new LinkedList<>();
+              for (long n = Runtime.getRuntime().maxMemory() / 10_000; n >= 0; n--) {
+                kept.add(new byte[10_000]);
+              }
+              return kept.size();
+            }));
+          }
+        }
+        """);
+    Path services = Files.createDirectories(folder.resolve("META-INF/services"));
+    Files.writeString(services.resolve(Application.class.getName()), "Glutton");
+    String tools = System.getProperty("java.home") + "/bin/";
+    shell.ok(
+        tools
+            + "javac -proc:none -cp '"
+            + System.getProperty("java.class.path")
+            + "' Glutton.java");
+    shell.ok(tools + "jar cf glutton.jar Glutton.class META-INF");
+    shell.ok("tidemark app deploy --dir c glutton.jar");
+
+    assertThatThrownBy(() -> client.write(Write.call("eat", true)))
+        .hasMessageFindingMatch("OutOfMemoryError|time limit|took much of a node's memory");
+
+    assertThat(client.write(call("raise", "after")).result(Long.class)).isOne();
     assertThat(dead()).isEmpty();
   }
 

@@ -1,0 +1,72 @@
+package io.tidemark.server.app;
+
+import com.sun.management.ThreadMXBean;
+import io.tidemark.store.os.Brake;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Keeps one run of an application's code from filling the heap. Only a collection tells what a run
+ * keeps from its garbage. So one that allocates much in a heap that looks full must wait for a
+ * collection, and fails if the heap is still full. One thread at a time may look.
+ */
+public final class HeapShare {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final Brake brake;
+  private final long startBytes;
+
+  /** What the run had allocated when it was last told to look at the heap. */
+  private long askedAtBytes;
+
+  private volatile boolean awaitsAcquittal;
+  private volatile boolean isStopped;
+
+  /** Counts from now on. */
+  public HeapShare(Brake brake) {
+    this.brake = brake;
+    startBytes = THREADS.getThreadAllocatedBytes(brake.threadId());
+  }
+
+  /** Call it about a hundred times a second. */
+  public void look() {
+    long bytes = allocatedBytes();
+    if (!awaitsAcquittal && bytes - askedAtBytes > MemoryAllowance.SUSPECT_BYTES) {
+      askedAtBytes = bytes;
+      awaitsAcquittal = true;
+      brake.order(this::requireRoom);
+    }
+  }
+
+  public boolean isLarge() {
+    return allocatedBytes() > MemoryAllowance.SUSPECT_BYTES;
+  }
+
+  /** Whether the run has filled the heap, or allocates on and on in code that obeys no brake. */
+  public boolean isThreat() {
+    long unheededBytes = awaitsAcquittal ? allocatedBytes() - askedAtBytes : 0;
+    return isStopped
+        || unheededBytes > 2 * MemoryAllowance.SUSPECT_BYTES
+        || (unheededBytes > MemoryAllowance.SUSPECT_BYTES / 2 && isHeapFull());
+  }
+
+  private void requireRoom() {
+    if (!isStopped && isHeapFull()) {
+      System.gc();
+      isStopped = isHeapFull();
+    }
+    if (isStopped) {
+      throw new OutOfMemoryError("this run has left less than a quarter of the node's heap");
+    }
+    brake.withdrawOrder();
+    awaitsAcquittal = false;
+  }
+
+  private long allocatedBytes() {
+    return THREADS.getThreadAllocatedBytes(brake.threadId()) - startBytes;
+  }
+
+  private static boolean isHeapFull() {
+    Runtime heap = Runtime.getRuntime();
+    return heap.totalMemory() - heap.freeMemory() > heap.maxMemory() / 4 * 3;
+  }
+}
