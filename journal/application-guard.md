@@ -26,16 +26,15 @@ Only the last was built.
 
 - A read rule's reads are handed back to the waiting thread. Otherwise a rule that was given up could read a snapshot whose native memory is freed.
   Postings and totals are collected, and handed on after the function has returned.
-- A function that overruns is refused for 30 s, and for as long as four of its runs are stuck. That bounds both the time that it takes from a shared thread and the threads that it keeps.
+- A row on which a function overruns is [refused for a while](bugs/guard-blames-the-wrong-calls.md). So is the whole function if it is often slow, or while four of its runs are stuck. That bounds both the time that it takes from a shared thread and the threads that it keeps.
 - A false alarm costs a period its totals. So neither a pause of the process nor a wait for a processor is charged.
 - An extractor that its own version's procedure reaches runs directly, since that run is watched already. The write path thus gains no hand-over.
 - The ledger and the embedded store are not wrapped.
 
 ## Cost
 
-Two hand-overs between threads for each call, and two more for each read of a rule. They were not measured.
+Two hand-overs between threads for each call, and two more for each read of a rule. They made sweeps and events three to five times slower, so those now hand over many rows at once.
 
 ## What is left
 
-The limit is for one call. An event function or an indexer that takes just under it on every row still slows the others that share its threads.
-A row on which a sweep hangs holds up that sweep, though no other application's. A stuck thread stays until the node restarts.
+A function that takes just under 50 ms on every row still slows the others that share its threads. A thread that is stuck where [no brake](calls-that-kill.md#the-brake) reaches stays until the node restarts.

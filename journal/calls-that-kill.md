@@ -2,7 +2,7 @@
 
 **Decided:** running out of memory fails the procedure that asked. A call that allocates much is named to the peers while it runs, and refused everywhere if it never ends.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** nothing, but [a brake](#the-brake) now comes first.
 
 ## The problem
 
@@ -42,4 +42,17 @@ node waits up to a second for the withdrawal.
 | Refuse a jar that mentions those methods | Any library with a `main` does |
 | Rewrite the three calls as the class is loaded, so that they throw | Kept. No node dies, and other classes are loaded untouched |
 
-Reflection, a method reference and a crash in native code get past it. Jars are trusted.
+Since 0.4.0 that covers method references, `Method.invoke` and method handles too. A crash in native code gets past it. Jars are trusted.
+
+## The brake
+
+Rewriting was rejected above, and 0.4.0 does it after all. A record indexer runs on every node, so a quarantine cannot contain it. `ClassRewriter` puts one read of a flag at the start of each method and before each backward jump.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When is a loop stopped? | At ten times its limit | At the limit. A run that is only slow might be filling a static list, and later runs would decide by half of it |
+| Who has filled the heap? | A run that has allocated a sixteenth of it, if it is three quarters full after the run has waited for two collections | Counting allocation alone, which fails honest calls for their garbage. One collection, which once blamed such a call under G1 with 400 MiB, just after a greedy one |
+| Where do stack maps come from? | The compiler's are kept | Computing them, which needs classes that a library may lack |
+| Whom does a crash bar? | A call that filled the heap, or allocated on without obeying, or was running in two crashes in a row | Every large call, which [barred innocent ones](bugs/crash-bars-an-innocent-query.md) |
+
+One real node survived seven runs that filled its heap with pieces of 16 bytes to 3 MiB, under ZGC with 1 GiB and under G1 with 1 GiB and 400 MiB.

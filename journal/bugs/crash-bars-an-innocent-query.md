@@ -1,6 +1,6 @@
 # One crash had an innocent query refused on every node for a day
 
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 ## Found by
 
@@ -16,18 +16,14 @@ Any call that had allocated a sixteenth of the heap, garbage included, was convi
 
 ## Fix
 
-A query is convicted only if collections had left over half of the heap in use while it ran, or if the same node ends during it twice in a row. Otherwise it is refused only until the node is back, and for at most ten minutes.
+A call is convicted only if it was [filling the heap](../calls-that-kill.md#the-brake), or if the same node ends during it twice in a row. The peers hear of no other.
 
-Forcing a collection to measure what a call keeps was rejected, as every large query would pay for it. So was a mark written by the dying node, which has no memory left for that.
+A first fix spared only queries, and only once their node was back. Peers cannot tell why a node went silent, so that was all that was safe while nothing could stop a greedy call.
 
 ## Test
 
-`CallQuarantineTest`.
+`CallQuarantineTest.anInnocentQueryIsAnsweredWhileItsNodeIsAway` and `anInnocentWriteCanBeResentAfterACrash`.
 
 ## Cost
 
-A query that ends nodes without filling the heap may end each of them once before it is convicted.
-
-## What is left
-
-Peers cannot tell why a node went silent, so they refuse the query during that time. Any crash during a large write still bars its request ID for a day, because clients resend writes by themselves. Both have tests that are expected to fail.
+A call that ends nodes without filling the heap may end each of them once before it is convicted.

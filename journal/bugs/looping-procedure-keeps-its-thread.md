@@ -35,4 +35,4 @@ A sound procedure that takes over 250 ms gets `OVERLOADED` at its fifth rerun at
 
 ## What is left
 
-Java cannot stop a thread, so each loop keeps its thread until the node restarts.
+A loop in a jar is now [stopped](procedure-ends-its-node.md). One inside the JDK keeps its thread until the node restarts.

@@ -50,10 +50,8 @@ public final class HeapShare {
   }
 
   private void requireRoom() {
-    if (!isStopped && isHeapFull()) {
-      System.gc();
-      isStopped = isHeapFull();
-    }
+    // One concurrent collection can leave much of what an earlier run has dropped.
+    isStopped = isStopped || (isHeapFull() && isFullAfterCollection() && isFullAfterCollection());
     if (isStopped) {
       throw new OutOfMemoryError("this run has left less than a quarter of the node's heap");
     }
@@ -63,6 +61,11 @@ public final class HeapShare {
 
   private long allocatedBytes() {
     return THREADS.getThreadAllocatedBytes(brake.threadId()) - startBytes;
+  }
+
+  private static boolean isFullAfterCollection() {
+    System.gc();
+    return isHeapFull();
   }
 
   private static boolean isHeapFull() {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import com.google.common.reflect.ClassPath;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.os.Brake;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.IntFunction;
@@ -97,6 +99,30 @@ class ApplicationLoaderTest {
       var endless = (Runnable) loader.loadClass("Endless").getConstructor().newInstance();
 
       assertThat(overrun(loader, endless)).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "Nothing stops a run while it is inside one call of the JDK",
+      failsWith = "what the stopped run threw")
+  void aRunIsStoppedInsideTheJdkToo(@TempDir Path folder) throws Exception {
+    String source =
+        """
+        public class Boxer implements java.util.concurrent.Executor {
+          public void execute(Runnable stop) {
+            stop.run();
+            java.util.stream.IntStream.range(0, 1_000_000).boxed().toList();
+          }
+        }
+        """;
+    try (var loader = load(folder, "Boxer", source)) {
+      var boxer = (Executor) loader.loadClass("Boxer").getConstructor().newInstance();
+      var brake = new Brake();
+      Throwable thrown = catchThrowable(() -> boxer.execute(brake::stop));
+      brake.end();
+
+      assertThat(thrown).as("what the stopped run threw").isNotNull();
     }
   }
 
