@@ -27,7 +27,7 @@ A transaction does not know its own ID, but a row has the version of the transac
 
 | Key | Says |
 | --- | --- |
-| `begun/TABLE/NUMBER` | The rows so far were plain, or were those of another application, which it names |
+| `begun/TABLE/NUMBER` | The rows so far were plain, or were those of another application, which it names, or have been dropped |
 | `left/TABLE` | Which version was the last to declare it |
 | `silenced/TABLE/NUMBER` | Which version made events of it, when the next made none |
 | `checked/APPLICATION` | That version's indexes have been held against its rows |

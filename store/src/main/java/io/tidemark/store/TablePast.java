@@ -51,6 +51,9 @@ public final class TablePast {
   /** Stands for an {@link Holder#UNKNOWN} holder. No application has this name. */
   public static final String SOME_APPLICATION = "/";
 
+  /** Stands for the holder of a table that was dropped. No earlier row is any application's now. */
+  public static final String NOBODY = "/dropped";
+
   private static final List<Era> ALWAYS_THE_SAME = List.of(new Era(Range.all(), Holder.SAME));
 
   /** For each table, who had it through each of these sequence numbers. Empty if it was plain. */
@@ -102,6 +105,10 @@ public final class TablePast {
     long afterSeqno = -1;
     for (var each : earlier.entrySet()) {
       Holder holder = each.getValue().map(name -> holderOf(name, present)).orElse(Holder.NONE);
+      if (holder == Holder.SAME
+          && earlier.tailMap(each.getKey()).containsValue(Optional.of(NOBODY))) {
+        holder = Holder.OTHER;
+      }
       eras.add(new Era(Range.openClosed(afterSeqno, each.getKey()), holder));
       afterSeqno = each.getKey();
     }

@@ -61,8 +61,7 @@ final class ChangePages implements FeedPages<FeedPage> {
 
   /**
    * A plain table may be followed before its first write, so only a name that an application's
-   * prefix claims can be known to be a mistake. A record table that a version has left out is none,
-   * though its rows may all be in the archive.
+   * prefix claims can be known to be a mistake. A table that a version has left out is none.
    */
   private static void requireKnown(String table, ReadRights access) {
     String prefix = table.substring(0, table.indexOf('.') + 1);
@@ -73,7 +72,7 @@ final class ChangePages implements FeedPages<FeedPage> {
             .toList();
     if (!siblings.isEmpty()
         && !siblings.contains(table)
-        && access.catalog().table(table).layout() != Table.Layout.RECORD
+        && !access.catalog().latest().isRetired(table)
         && access.scan(access.catalog().table(table), KeyRange.ALL, 1).isEmpty()) {
       throw new TidemarkException(
           ErrorCode.NOT_FOUND,

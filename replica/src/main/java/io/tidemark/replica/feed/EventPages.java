@@ -118,7 +118,7 @@ final class EventPages implements FeedPages<EventPage> {
     for (TablePast.Former former : past.silencedBy(application)) {
       Range<Long> then = Range.atMost(former.throughSeqno());
       for (TablePast.Era era : past.eras(former.table(), application)) {
-        // An application that took over the table with its rows has also taken over their era.
+        // The era in which a type ended was this application's, even if it has been dropped since.
         boolean isLeftOut =
             era.holder() == TablePast.Holder.SAME
                 ? !tablesWithEvents.contains(former.table()) && era.seqnos().isConnected(then)

@@ -22,6 +22,7 @@ import io.tidemark.store.InBulk;
 import io.tidemark.store.os.ContextLoader;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,10 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
   private final Map<String, Guard> guards = new ConcurrentHashMap<>();
   private final String name;
   private final List<Table> tables;
+
+  /** By name. The code gets these back, since it may compare them with its constants. */
+  private final Map<String, Table> ownTables = new HashMap<>();
+
   private final List<Procedure<?>> procedures;
   private final List<Sweep> sweeps;
   private final List<EventType> events;
@@ -58,7 +63,9 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
     this.code = code;
     this.loader = loader;
     name = code.name();
-    tables = code.tables().stream().map(this::guardTable).toList();
+    List<Table> declared = code.tables();
+    declared.forEach(table -> ownTables.put(table.name(), table));
+    tables = declared.stream().map(this::guardTable).toList();
     procedures = List.copyOf(code.procedures());
     sweeps = code.sweeps().stream().map(this::guardSweep).toList();
     events = code.events().stream().map(this::guardEvents).toList();
@@ -107,7 +114,9 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
     collect(
         guard("the total of table " + table.name()),
         row,
-        out -> code.total(table, row, (sum, amount) -> out.add(() -> totals.accept(sum, amount))));
+        out ->
+            code.total(
+                ownTable(table), row, (sum, amount) -> out.add(() -> totals.accept(sum, amount))));
   }
 
   @Override
@@ -117,6 +126,10 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
 
   Stream<String> faults() {
     return guards.values().stream().flatMap(guard -> guard.fault().stream());
+  }
+
+  private Table ownTable(Table table) {
+    return ownTables.getOrDefault(table.name(), table);
   }
 
   private Guard guard(String function) {
@@ -242,7 +255,10 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
 
     @Override
     public void index(Table table, Bytes key, Bytes value, Postings postings) {
-      collect(guard, key, out -> own.index(table, key, value, new HeldPostings(postings, out)));
+      collect(
+          guard,
+          key,
+          out -> own.index(ownTable(table), key, value, new HeldPostings(postings, out)));
     }
   }
 

@@ -242,6 +242,53 @@ class GuardedApplicationTest {
     }
   }
 
+  private record Comparing(List<Table> tables, List<Table> given)
+      implements Application, RecordIndexer {
+    @Override
+    public String name() {
+      return "fees";
+    }
+
+    @Override
+    public List<Procedure<?>> procedures() {
+      return List.of();
+    }
+
+    @Override
+    public RecordIndexer recordIndexer() {
+      return this;
+    }
+
+    @Override
+    public int version() {
+      return 1;
+    }
+
+    @Override
+    public void index(Table table, Bytes key, Bytes value, Postings postings) {
+      given.add(table);
+    }
+
+    @Override
+    public void total(Table table, Row row, ObjLongConsumer<String> totals) {
+      given.add(table);
+    }
+  }
+
+  @Test
+  @SuppressWarnings("NullAway") // The indexer posts nothing.
+  void totalsAndTheIndexerGetTheApplicationsOwnTable() {
+    Table fees = Table.of("fees", Table.Layout.RECORD).readableBy((_, _, _) -> true);
+    var code = new Comparing(List.of(fees), new ArrayList<>());
+    var guarded = new GuardedApplication(code, LOADER);
+    Table ofNode = guarded.tables().getFirst();
+
+    guarded.total(ofNode, ROW, (_, _) -> {});
+    guarded.recordIndexer().index(ofNode, KEY, KEY, null);
+
+    assertThat(code.given()).hasSize(2).allSatisfy(each -> assertThat(each).isSameAs(fees));
+  }
+
   private record OneProcedure(String name, Procedure.Body<String> body) implements Application {
     @Override
     public List<Table> tables() {

@@ -7,6 +7,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
@@ -147,16 +148,29 @@ public final class DeployedCatalogs implements Catalogs {
       return state.catalog().isRetired(name) ? plain.readableBy(table.readRule()) : plain;
     }
     Table ruling = state.catalog().rulesAt(snapshot.version().seqno(), table);
-    return new Table(name, then.layout(), ruling.readRule(), indexesThen(ruling, then));
+    return new Table(name, then.layout(), ruling.readRule(), indexesThen(ruling, then, snapshot));
   }
 
-  /** An index that has been dropped since has no rule left, so it shows a member nothing. */
-  private static List<Index> indexesThen(Table table, Declaration then) {
+  /**
+   * An index that has been dropped since has no rule left, so it shows a member nothing. Any other
+   * needs its rule of that time too, since today's was written for what today's extractor lists.
+   */
+  private List<Index> indexesThen(Table table, Declaration then, Snapshot snapshot) {
     Map<String, Index> indexes = new TreeMap<>();
     then.indexes()
         .keySet()
         .forEach(name -> indexes.put(name, new Index(name, (_, _) -> null, (_, _, _) -> false)));
-    table.indexes().forEach(index -> indexes.replace(index.name(), index));
+    for (Index index : table.indexes()) {
+      ReadRule both =
+          (who, key, state) ->
+              index.readRule().allows(who, key, state)
+                  && stateAt(snapshot)
+                      .catalog()
+                      .index(table.name(), index.name())
+                      .readRule()
+                      .allows(who, key, state);
+      indexes.replace(index.name(), new Index(index.name(), index.extractor(), both));
+    }
     return List.copyOf(indexes.values());
   }
 

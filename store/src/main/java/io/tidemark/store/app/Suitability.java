@@ -1,11 +1,14 @@
 package io.tidemark.store.app;
 
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.txn.StoredTransaction;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -35,12 +38,13 @@ record Suitability(Catalog builtIn, boolean adoptsPlainTables) {
     return null;
   }
 
-  /** Whether a version that takes up this table takes over no rows with it. */
-  boolean beginsAfresh(Table table, ApplicationVersion code, StoredTransaction tx) {
-    Declaration declared = Declaration.of(table.name(), tx);
-    return declared == null
-        ? !code.wasBuiltIn() && !adoptsPlainTables && !table.holdsSettings()
-        : isEmpty(table.name(), declared.layout(), tx);
+  /** Whether a table with no declaration has been the application's all along, and never plain. */
+  boolean hasHadUndeclared(Table table, ApplicationVersion code, StoredTransaction tx) {
+    return Declaration.of(table.name(), tx) == null
+        && (code.wasBuiltIn()
+            || adoptsPlainTables
+            || table.holdsSettings()
+            || hasRows(table.name(), table.layout(), tx));
   }
 
   private @Nullable String objectionTo(Table table, boolean wasBuiltIn, StoredTransaction tx) {
@@ -66,12 +70,16 @@ record Suitability(Catalog builtIn, boolean adoptsPlainTables) {
             .formatted(name, before, table.layout());
   }
 
-  private static boolean isEmpty(String table, Table.Layout layout, StoredTransaction tx) {
-    if (layout == Table.Layout.RECORD && tx.retired().through().seqno() > 0) {
-      return false; // Its rows may be in the archive.
-    }
-    return new StoredTable(Table.of(table, layout))
-        .scan(tx.stored(), KeyRange.ALL, 1, Long.MAX_VALUE)
-        .isEmpty();
+  static boolean isEmpty(String table, Table.Layout layout, StoredTransaction tx) {
+    boolean mayHaveArchivedRows =
+        layout == Table.Layout.RECORD && tx.retired().through().seqno() > 0;
+    return !mayHaveArchivedRows && !hasRows(table, layout, tx);
+  }
+
+  private static boolean hasRows(String table, Table.Layout layout, StoredTransaction tx) {
+    List<Row> first = new ArrayList<>();
+    new StoredTable(Table.of(table, layout))
+        .scanKept(tx.stored(), KeyRange.ALL, 1, Long.MAX_VALUE, first::add);
+    return !first.isEmpty();
   }
 }

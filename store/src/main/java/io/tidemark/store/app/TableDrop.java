@@ -120,6 +120,7 @@ public record TableDrop(boolean wasPlain, @Nullable Bytes after, long deleted) {
       tx.delete(Declaration.TABLE, key);
     } else {
       tx.put(Declaration.TABLE, key, new Declaration(declared.layout(), new TreeMap<>()).encode());
+      Tenures.noteEndOfDrop(name, tx);
     }
     tx.delete(TABLE, key);
     Deployment.beginEpoch(tx);

@@ -69,22 +69,57 @@ final class Tenures {
     }
   }
 
-  /** Notes that an application takes up an empty table that its active version does not have. */
+  /**
+   * Notes that an application takes up a table that its active version does not have. It gets the
+   * rows that are there, but the table's past only if it was the last to have the table.
+   */
   static void noteBeginning(String application, String table, StoredTransaction tx) {
     String before = Declaration.of(table, tx) == null ? null : lastHolder(table, tx);
     if (!application.equals(before)) {
-      tx.put(TABLE, numbered(BEGUN, table, tx), Json.write(new Before(before)));
+      endEra(table, before, tx);
     }
   }
 
-  /** Releases before 0.4.0 left no mark, so it is then known only if there was one application. */
-  private static String lastHolder(String table, Reader state) {
-    Mark left = find(LEFT + table, state);
+  /** A drop ends its application's time too. If that left no mark, it may still be owed events. */
+  static void noteEndOfDrop(String table, StoredTransaction tx) {
+    Mark left = find(LEFT + table, tx);
+    boolean isKnown = left != null && !left.version().equals(Deployment.NONE);
+    endEra(table, isKnown ? TablePast.NOBODY : TablePast.SOME_APPLICATION, tx);
+  }
+
+  private static void endEra(String table, @Nullable String holder, StoredTransaction tx) {
+    tx.put(TABLE, numbered(BEGUN, table, tx), Json.write(new Before(holder)));
+  }
+
+  /**
+   * Releases before 0.4.0 left no mark. But whoever gave the table up has changed since it was last
+   * declared, and often just one application has. That fails for an empty table, as a drop declares
+   * it anew.
+   */
+  private static String lastHolder(String table, StoredTransaction tx) {
+    Mark left = find(LEFT + table, tx);
     if (left != null) {
       return left.application();
     }
-    SortedMap<String, Deployment> ever = Deployment.all(state);
-    return ever.size() == 1 ? ever.firstKey() : TablePast.SOME_APPLICATION;
+    SortedMap<String, Deployment> ever = Deployment.all(tx);
+    if (ever.size() == 1) {
+      return ever.firstKey();
+    }
+    Row declared = rowOf(Declaration.TABLE, table, tx);
+    List<String> changed =
+        ever.keySet().stream()
+            .filter(
+                name ->
+                    rowOf(Deployment.TABLE, name, tx).version().compareTo(declared.version()) > 0)
+            .toList();
+    return changed.size() == 1
+            && !Suitability.isEmpty(table, Declaration.decode(declared.value()).layout(), tx)
+        ? changed.getFirst()
+        : TablePast.SOME_APPLICATION;
+  }
+
+  private static Row rowOf(Table table, String key, Reader state) {
+    return state.scan(table, KeyRange.only(Bytes.utf8(key)), 1).getFirst();
   }
 
   /** Sets a drop's deletes apart from the rows of a version that left no mark. */

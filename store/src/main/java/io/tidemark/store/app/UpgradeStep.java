@@ -118,7 +118,7 @@ record UpgradeStep(
       Tenures.noteChecked(application, next().version(), tx);
     }
     for (Table table : code.tables()) {
-      if (!now.tables().contains(table.name()) && suitability.beginsAfresh(table, code, tx)) {
+      if (!now.tables().contains(table.name()) && !suitability.hasHadUndeclared(table, code, tx)) {
         Tenures.noteBeginning(application, table.name(), tx);
       }
       SortedMap<String, String> indexes = new TreeMap<>();

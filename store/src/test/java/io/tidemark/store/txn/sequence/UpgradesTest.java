@@ -15,6 +15,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Declaration;
@@ -348,6 +349,35 @@ class UpgradesTest {
     assertThat(catalogs.latest().eras("rows"))
         .extracting(TablePast.Era::holder)
         .endsWith(TablePast.Holder.UNKNOWN, TablePast.Holder.SAME);
+  }
+
+  @Test
+  void anIndexOfThePastNeedsItsRuleOfThatTime() {
+    list(v1);
+    TxId written = put(1, 1).applied().id();
+    list(version(8, ROWS.withIndex(new Index("by", (_, _) -> null, (_, _, _) -> true))));
+
+    try (Snapshot then = leader.store.snapshotAt(written)) {
+      ReadRule rule = catalogs.table("rows", then).indexes().getFirst().readRule();
+      var north = new Principal("north", Role.MEMBER);
+      assertThat(rule.allows(north, Bytes.utf8("south/"), then)).isFalse();
+      assertThat(rule.allows(north, Bytes.utf8("north/"), then)).isTrue();
+    }
+  }
+
+  @Test
+  void rowsThatAnApplicationWroteBeforeItHadVersionsAreNotTakenForPlainOnes() {
+    leader.execute(
+        new Operation.Inline(
+            tx ->
+                ((StoredTransaction) tx)
+                    .set(new StoredTable(ROWS).key(Bytes.ofLong(1)), new byte[8])));
+
+    list(bare);
+
+    assertThat(catalogs.latest().eras("rows"))
+        .extracting(TablePast.Era::holder)
+        .containsExactly(TablePast.Holder.SAME);
   }
 
   @Test

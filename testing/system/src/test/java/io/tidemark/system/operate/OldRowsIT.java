@@ -111,8 +111,28 @@ class OldRowsIT {
     shell.ok("tidemark app remove --dir c stranger");
     shell.ok("tidemark table drop --dir c rates");
     deploy(Rates.class);
-    assertThat(answerTo(birch, fixed)).isEqualTo("secret");
-    assertThat(eventsOf(birch)).startsWith(fixed).doesNotContain(strangers);
+    assertThat(List.of(answerTo(birch, fixed), answerTo(birch, strangers)))
+        .containsOnly("FORBIDDEN");
+    assertThatThrownBy(() -> eventsOf(birch)).hasMessageContaining("after " + fixed);
+  }
+
+  @Test
+  void whoeverTakesOverATablesRowsDoesNotGetItsPast() throws Exception {
+    deploy(Rates.class);
+    TxId replaced = admin.write(Write.call("fix", "secret")).id();
+    TxId kept = admin.write(Write.call("fix", "kept")).id();
+    shell.ok("tidemark app remove --dir c fixing");
+    deploy(Rates.Stranger.class);
+
+    assertThat(answerTo(birch, admin.version(View.LINEARIZABLE))).isEqualTo("kept");
+    assertThat(answerTo(birch, replaced)).isEqualTo("FORBIDDEN");
+    assertThat(valuesOf(birch.history("rates", MARGIN, 10))).doesNotContain("secret");
+
+    admin.write(Write.call("fix", "the stranger's"));
+    shell.ok("tidemark app remove --dir c stranger");
+    deploy(Rates.class);
+    assertThat(answerTo(birch, replaced)).isEqualTo("secret");
+    assertThat(eventsOf(birch)).containsExactly(replaced, kept);
   }
 
   @Test
@@ -159,6 +179,16 @@ class OldRowsIT {
     assertThat(feedOf(birch, List.of())).containsExactly("public");
     assertThatThrownBy(() -> eventsOf(alder)).hasMessageContaining("table notices");
     assertThatThrownBy(() -> feedOf(alder, List.of())).hasMessageContaining("table notices");
+  }
+
+  @Test
+  void anEmptyTableThatIsLeftOutIsNoMistypedOne() throws Exception {
+    deploy(Rates.Queue.class);
+    deploy(Rates.Stock.class);
+
+    assertThat(feedOf(admin, List.of("fixing.queue"))).isEmpty();
+    assertThatThrownBy(() -> feedOf(admin, List.of("fixing.qeue")))
+        .hasMessageContaining("no table");
   }
 
   private void deploy(Class<? extends Application> version) throws IOException {

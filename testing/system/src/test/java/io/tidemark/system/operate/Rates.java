@@ -24,6 +24,22 @@ public class Rates implements Application {
     }
   }
 
+  /** Its table has a prefix. */
+  public static class Queue extends Rates {
+    @Override
+    Table table() {
+      return Table.of("fixing.queue", Table.Layout.SMALL);
+    }
+  }
+
+  /** It has another table under that prefix. */
+  public static class Stock extends Rates {
+    @Override
+    Table table() {
+      return Table.of("fixing.stock", Table.Layout.SMALL);
+    }
+  }
+
   /** Another application, with a table of the same name. */
   public static class Stranger extends Rates {
     @Override
