@@ -9,7 +9,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.RowChange;
-import io.tidemark.store.InBulk;
+import io.tidemark.store.app.InBulk;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Event;
 import java.util.ArrayList;

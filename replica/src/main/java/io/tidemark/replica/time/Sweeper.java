@@ -10,7 +10,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.replica.propose.Write;
-import io.tidemark.store.InBulk;
+import io.tidemark.store.app.InBulk;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;

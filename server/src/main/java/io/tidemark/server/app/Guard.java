@@ -3,7 +3,7 @@ package io.tidemark.server.app;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
-import io.tidemark.store.InBulk;
+import io.tidemark.store.app.InBulk;
 import io.tidemark.store.engine.EngineException;
 import java.time.Duration;
 import java.util.ArrayList;

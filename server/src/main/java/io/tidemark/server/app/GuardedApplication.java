@@ -18,7 +18,7 @@ import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.store.InBulk;
+import io.tidemark.store.app.InBulk;
 import io.tidemark.store.os.ContextLoader;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.tidemark.store;
+package io.tidemark.store.app;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
