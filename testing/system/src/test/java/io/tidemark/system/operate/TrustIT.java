@@ -93,7 +93,11 @@ class TrustIT {
 
   @Test
   void theTrailHasEachActOnceWithWhoDidItAndWithWhichCertificate() throws IOException {
-    assertThat(trail)
+    // The row for the put is dated at the start of its minute, and so has no fixed place.
+    List<JsonNode> acts =
+        trail.stream().filter(act -> !act.get("act").asText().equals("writes")).toList();
+    assertThat(trail).hasSize(acts.size() + 1);
+    assertThat(acts)
         .map(act -> act.get("by").asText() + " " + act.get("act").asText())
         .containsExactly(
             "admin cert_issue",
@@ -105,14 +109,13 @@ class TrustIT {
             "admin backup",
             "admin key_wrap",
             "admin key_rotate",
-            "admin writes",
             "admin backup",
             "eve export");
     for (JsonNode act : trail) {
       assertThat(act.get("certificate").asText()).isEqualTo(serialOf(act.get("by").asText()));
     }
-    assertThat(trail.getFirst().get("details").asText()).contains(serialOf("olga"));
-    assertThat(trail.get(3).get("details").asText()).contains("2500");
+    assertThat(acts.getFirst().get("details").asText()).contains(serialOf("olga"));
+    assertThat(acts.get(3).get("details").asText()).contains("2500");
     assertThat(trailForAMember.output()).contains("FORBIDDEN");
   }
 
