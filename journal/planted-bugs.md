@@ -92,7 +92,7 @@ The first check to run all 96 patches, at 931d4f9e, spent longer on them than on
 - **More kinds of fault make each one rarer.** `no-check-quorum` was first caught near seed 18,000, `roll-call-keeps-vote` near 16,800, `promote-without-staging` near 14,100, `replaced-machine-answers` near 10,700,
   `roll-call-of-latest-list` near 7,200, `non-voter-elects` at 6,522, `boots-forgotten-at-start` at 3,775 and `members-outlive-truncation` at 3,462.
   `vote-before-sync` took 11,710. No seed in 20,000 caught `roll-call-once`, which one in 30,000 used to catch.
-  None is on the write path. They are marked `Rare:`, so the check only compiles them.
+  None is on the write path. They were marked `Rare:`, and the check only compiled them until [each got a scenario](bugs/rare-planted-bugs-were-only-compiled.md).
 - **One rule can hide another.** No seed in 20,000 caught `change-before-own-commit`, which seed 940 used to catch. That bug needs two leaders that change an even number of voters in different ways.
   Each such change now starts with a committed mark, and the mark is an entry of the leader's own term. With the leaving mark taken out too, seed 268 catches it, so the patch now does both. The rule stays.
 - **A patch that applies may not compile.** `index-missed-by-rollback` called a method that had since gained a parameter.

@@ -16,7 +16,7 @@ each timeout. Each one moved the follower's log, which reset the timer that woul
 repeats for the longest timeout, 8 s, starts over whether or not it reports a gap.
 
 **Test.** `ReplicationTest.aLongLostTailIsSentAgainThoughNoMoreWritesCome`. Without the fix the case with no entries in
-memory is still behind after 20 s. The seed passed with the fix alone, and is in `SimulationTest`, with every other seed that has failed.
+memory is still behind after 20 s. The seed passed with the fix alone.
 But any change to the protocol deals a seed anew, so only the scenario keeps the story.
 
 **Cost.** A link so slow that every message needs a repeat now starts over every 8 s.

@@ -32,12 +32,18 @@
       <artifactId>tidemark-known-issue</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <!-- plant-bugs runs scenarios with it. -->
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
     <plugins>
       <plugin>
-        <!-- bin/simulate runs from this class path. -->
+        <!-- bin/simulate and plant-bugs run from these class paths. -->
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>
@@ -48,6 +54,16 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputFile>${project.build.directory}/classpath</outputFile>
+            </configuration>
+          </execution>
+          <execution>
+            <id>test-classpath</id>
+            <phase>test-compile</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/test-classpath</outputFile>
             </configuration>
           </execution>
         </executions>

@@ -16,6 +16,7 @@ import io.tidemark.log.NodeId;
 import io.tidemark.replica.read.ReadView;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** The members change, and machines that have left come back. */
@@ -82,6 +83,29 @@ class MembershipTest {
     assertThat(s.status(a, id).answer()).isEqualTo(TxStatus.COMMITTED);
   }
 
+  @Test
+  void itDoesSoThoughTheOtherVoterHasHeardNothingSinceThePromotionWasMade() {
+    var promoted = new AtomicBoolean();
+    s.cluster.setTap(
+        (_, to, message) -> {
+          promoted.compareAndSet(false, promotesASuccessor(message));
+          return !(to.equals(b) && promoted.get());
+        });
+    Machine successor = replaceC();
+    TxId id = s.commit(a);
+    a.wipe();
+    s.isolate(successor);
+    s.run(ofSeconds(1)); // A message that is still on its way would give the commit away.
+    s.cluster.setTap((_, _, _) -> true);
+    s.cluster.heal(List.of(a, b));
+
+    s.run(ofSeconds(10));
+
+    assertThat(s.limitedBy(a)).contains("roll call from " + successor.id());
+    s.healAndSettle();
+    assertThat(s.status(a, id).answer()).isEqualTo(TxStatus.COMMITTED);
+  }
+
   private boolean promotesASuccessor(Message message) {
     return message instanceof Message.Append append
         && append.entries().stream()
@@ -113,6 +137,25 @@ class MembershipTest {
 
     assertThat(removal).isCompletedExceptionally();
     assertThat(a.running().replica().report().members()).hasSize(3);
+  }
+
+  @Test
+  void aRollCallAwaitsAVoterWhoseRemovalWasNotCommitted() {
+    b.backUp();
+    s.isolate(a);
+    var _ = Operator.ask(a.running(), REMOVE, c.name());
+    TxId id = s.commit(s.leaderAmong(List.of(b, c)));
+    s.isolate(c);
+    b.powerOff();
+    b.restoreBackup();
+    s.run(ofSeconds(1)); // A message that is still on its way would give the commit away.
+    s.cluster.heal(List.of(a, b));
+
+    s.run(ofSeconds(10));
+
+    assertThat(s.limitedBy(b)).contains("roll call from " + c.id());
+    s.healAndSettle();
+    s.assertEverywhere(id, TxStatus.COMMITTED);
   }
 
   @Test

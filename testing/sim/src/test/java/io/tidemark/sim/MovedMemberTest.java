@@ -42,6 +42,48 @@ class MovedMemberTest {
   }
 
   @Test
+  void aPeerThatRestartsKnowsOfTheSpareFromItsOwnDisk() {
+    var s = new Scenario(3);
+    Machine moved = s.allBut(s.leader()).getFirst();
+    Machine.Image first = moved.moveToSpare(true);
+    s.healAndSettle();
+    Machine leader = leaderOtherThan(s, moved);
+    Machine behind = s.allBut(leader, moved).getFirst();
+    behind.kill();
+    TxId id = s.commit(leader);
+
+    leader.kill();
+    moved.goBackTo(first);
+    s.run(ofSeconds(1)); // A message that is still on its way would give the spare away.
+
+    assertNoneLeads(s, moved, List.of(behind));
+    s.healAndSettle();
+    s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+
+  @Test
+  void aSpareThatWasNeverConfirmedDoesNotMakeTheFirstDiskCountAsLost() {
+    var s = new Scenario(3);
+    Machine moved = s.allBut(s.leader()).getFirst();
+    Machine.Image first = moved.moveToSpare(true);
+    s.cluster.setTap((_, to, _) -> !to.equals(moved));
+    s.run(ofSeconds(1));
+    moved.start();
+    s.run(ofSeconds(1));
+
+    moved.goBackTo(first);
+    s.cluster.setTap((_, _, _) -> true);
+    moved.start();
+
+    s.await(
+        "a new boot is confirmed",
+        () -> {
+          assertThat(moved.running().storage().log().vote().intact()).isTrue();
+          return !moved.forgetful();
+        });
+  }
+
+  @Test
   void aCandidateThatNeverHeardOfTheSpareLearnsOfItFromAVoter() {
     var s = new Scenario(5);
     Machine leader = s.leader();

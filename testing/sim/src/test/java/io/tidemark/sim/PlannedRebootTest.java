@@ -95,6 +95,35 @@ class PlannedRebootTest {
   }
 
   @Test
+  void norByAKeeperThatKnowsOnlyThatItStartedInBetween() {
+    var s = new Scenario(3);
+    Machine rebooted = s.machine("central-1");
+    Machine keeper = s.machine("east-1");
+    Machine holder = s.machine("west-1");
+    holder.kill();
+    stopCleanly(s, rebooted);
+    rebooted.powerOff();
+    rebooted.backUp();
+    s.run(ofSeconds(3)); // The keeper stops leading, and so has no entry to add.
+    rebooted.start();
+    s.await("it is confirmed", () -> rebooted.witness() != null);
+    s.isolate(keeper);
+    holder.start();
+    TxId id = s.commit(s.leaderAmong(List.of(rebooted, holder)));
+
+    holder.kill();
+    rebooted.powerOff();
+    rebooted.restoreBackup();
+    s.run(ofSeconds(1));
+    s.cluster.heal(List.of(rebooted, keeper));
+    s.run(ofSeconds(10));
+
+    assertThat(s.cluster.leaders()).isEmpty();
+    s.healAndSettle();
+    s.assertEverywhere(id, TxStatus.COMMITTED);
+  }
+
+  @Test
   void theStoppedMachineCannotResumeOnceItsCloneIsConfirmed() {
     var s = new Scenario(3);
     Machine moved = s.machine("central-1");

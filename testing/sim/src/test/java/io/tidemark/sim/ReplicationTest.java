@@ -279,6 +279,36 @@ class ReplicationTest {
   }
 
   @Test
+  void theRestOfAMessageWhoseStartHasArrivedIsMendedFromDisk() {
+    var noCache = new LogOptions(1 << 16, 0, 1 << 30);
+    var s = new Scenario(Profile.reference(3).withLog(noCache), 1);
+    Machine west = s.machine("west-1");
+    west.kill();
+    s.commit(s.leader());
+    s.commit(s.leader());
+    TxId last = s.commit(s.leader());
+    s.run(ofSeconds(1));
+    s.cluster.setTap(
+        (_, to, message) -> {
+          if (to.equals(west)
+              && message instanceof Message.Append(var from, long term, long committed, var entries)
+              && entries.size() > 1) {
+            var start = new Message.Append(from, term, committed, entries.subList(0, 1));
+            west.deliver(replica -> replica.receive(start));
+            s.cluster.setTap((_, _, _) -> true);
+            return false;
+          }
+          return true;
+        });
+    west.start();
+
+    Duration took =
+        s.await("west has all", () -> west.running().replicaStatus().applied().equals(last));
+
+    assertThat(took).isLessThan(ofSeconds(1));
+  }
+
+  @Test
   void aLongGapIsReadFromDiskWithoutATimeoutForEachRead() {
     var tinySegments = new LogOptions(300, 0, 1 << 30);
     var s = new Scenario(Profile.reference(3).withLog(tinySegments), 1);
@@ -295,7 +325,7 @@ class ReplicationTest {
     Duration took =
         s.await("west has all", () -> west.running().replicaStatus().applied().equals(next));
 
-    assertThat(took).isLessThan(ofSeconds(3));
+    assertThat(took).isLessThan(ofMillis(1200));
   }
 
   @ParameterizedTest

@@ -8,7 +8,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   @Test
@@ -144,35 +143,6 @@ class SimulationTest {
       tally.add(verdict.tally());
     }
     return tally;
-  }
-
-  /**
-   * Every seed beyond the fixed set that has ever failed. A change to the protocol deals a seed
-   * anew, so each of their stories also has a scenario of its own.
-   */
-  @ParameterizedTest
-  @ValueSource(
-      longs = {
-        3728,
-        6608,
-        10_734,
-        166_255,
-        2_213_253,
-        20_392_236,
-        20_584_369,
-        31_016_080,
-        50_659_811
-      })
-  void seedsThatOnceFailedPass(long seed) {
-    assertThat(Simulation.run(seed, null).violation()).isNull();
-  }
-
-  /**
-   * The last ID of the side that is given up is in the middle of an entry of the side that stays.
-   */
-  @Test
-  void theDisasterThatOnceHungARecoveryPasses() {
-    assertThat(Simulation.run(1741, Simulation.Kind.DISASTERS, null).violation()).isNull();
   }
 
   @ParameterizedTest
