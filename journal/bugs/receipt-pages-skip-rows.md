@@ -8,7 +8,7 @@ Kind: wrong answer. State: fixed.
 
 **Cause.** `from` counted the rows that the caller could read at that moment.
 
-**Fix.** It counts all of the transaction's rows, up to the last one shown, whose key has that number anyway. It starts at a billion, so that in an upgrade a node of either release refuses the other's place.
+**Fix.** It counts all of the transaction's rows, up to the last one shown, whose key has that number anyway. It starts at a million, so that in an upgrade a node of either release refuses the other's place. A first version started at a billion, which HTTPS refused as too large; `ReceiptsIT` now asks for a second page there too.
 
 **Test.** `ReceiptPageTest.aGrantThatEndsOrBeginsBetweenTwoPagesSkipsAndRepeatsNoOwnRow`.
 

@@ -17,7 +17,7 @@ record ReceiptPage<R>(List<R> rows, OptionalInt next) {
   static final int MOST_ROWS = 256;
 
   /** Release 0.3.0 counts only readable rows, from zero. So neither takes the other's place. */
-  private static final int FIRST_PLACE = 1_000_000_000;
+  private static final int FIRST_PLACE = 1_000_000;
 
   static <R> ReceiptPage<R> of(
       List<R> all, int from, Predicate<R> mayRead, ToIntFunction<R> bytesOf) {

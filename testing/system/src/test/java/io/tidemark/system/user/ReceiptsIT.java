@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -113,6 +114,13 @@ class ReceiptsIT {
           .containsExactlyInAnyOrder(Tables.PAYMENTS.name(), Tables.ENDED_HOLDS.name());
       TxId many = open(admin, IntStream.range(0, 300).mapToObj(n -> "north/n" + n).toList());
       assertThat(north.receipts().get(many).verify(policy).rows()).as("two pages").hasSize(300);
+      String page = "/v1/receipts/" + many;
+      int next = Json.MAPPER.readTree(shell.ok(curl(cluster, "north", page))).get("next").asInt();
+      assertThat(
+              Json.MAPPER
+                  .readTree(shell.ok(curl(cluster, "north", page + "?from=" + next)))
+                  .get("proofs"))
+          .hasSize(300 - 256);
 
       long size = Receipt.parse(read("payer")).proofs().getFirst().head().tree().size();
       Await.until(
