@@ -9,7 +9,6 @@ import io.tidemark.wire.v1.Replica;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +79,7 @@ public final class FailoverCommand implements Callable<Integer> {
     List<String> coming = cluster.namesIn(region);
     List<String> voters;
     List<String> going;
+    Set<String> running;
     try (var nodes = admin.connect(cluster)) {
       voters = votersOf(nodes);
       new MemberFiles(cluster, folder.path()).requireCurrent(nodes, "");
@@ -90,9 +90,7 @@ public final class FailoverCommand implements Callable<Integer> {
             "this would leave %s as the voters, and remove %s for good. Add --yes to go on."
                 .formatted(coming, going));
       }
-      // Those that are down go first, since each removal needs a working majority of the rest.
-      Set<String> running = nodes.statuses(going).keySet();
-      going.sort(Comparator.comparing(running::contains));
+      running = nodes.statuses(going).keySet();
       awaitCaughtUp(nodes, coming);
     }
     var members = new MemberCommand();
@@ -101,13 +99,22 @@ public final class FailoverCommand implements Callable<Integer> {
     Unfinished.after(
         "the failover has begun",
         () -> {
+          // Those that are down go first. They may know of none that is coming, and each removal
+          // needs a working majority of the rest.
+          for (String node : going) {
+            if (!running.contains(node)) {
+              members.remove(node);
+            }
+          }
           for (String node : coming) {
             if (!voters.contains(node)) {
               members.promote(node);
             }
           }
           for (String node : going) {
-            members.remove(node);
+            if (running.contains(node)) {
+              members.remove(node);
+            }
           }
         });
     System.out.println("The voters are " + String.join(", ", coming));

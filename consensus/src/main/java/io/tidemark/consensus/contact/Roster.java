@@ -8,6 +8,7 @@ import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Message.Hello;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
 import io.tidemark.log.Membership;
@@ -165,6 +166,15 @@ public final class Roster {
   public String describe(NodeId node) {
     Contact contact = find(node);
     return contact == null ? node.toString() : contact.toString();
+  }
+
+  /** Through which commit a member's latest boot is known to have held the log, or 0. */
+  public long heldBy(NodeId node) {
+    return state.boots().all().stream()
+        .filter(sighting -> sighting.node().equals(node))
+        .mapToLong(Sighting::held)
+        .findAny()
+        .orElse(0);
   }
 
   /** Members that are catching up need the log after this sequence number. */

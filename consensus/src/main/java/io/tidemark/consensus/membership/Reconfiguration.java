@@ -9,6 +9,7 @@ import io.tidemark.consensus.replication.Heartbeats;
 import io.tidemark.consensus.replication.Progress;
 import io.tidemark.consensus.state.ReplicatedLog;
 import io.tidemark.log.LogEntry;
+import io.tidemark.log.MemberHistory;
 import io.tidemark.log.Membership;
 import io.tidemark.log.Membership.Suffrage;
 import io.tidemark.log.NodeId;
@@ -129,6 +130,7 @@ public final class Reconfiguration {
     Membership next = after(change, now);
     if (!next.equals(log.membership())) {
       requireWorkingMajority(next, now);
+      requireVotersToKnowOfGrowth(next);
       // One that is behind may be so for good, and no later change could be committed without it.
       if (next.voters().size() < log.membership().voters().size()
           && !hasMajorityWithin(timing.lease(), next, now)) {
@@ -203,6 +205,34 @@ public final class Reconfiguration {
       throw new IllegalArgumentException(
           "too few of %s are working to make a majority".formatted(next.voters()));
     }
+  }
+
+  /**
+   * A growth that lets one more disk be lost must be known to every voter. Say that a, b and c grow
+   * to five while c is down. Old images of a and b are then a minority, and yet their roll call
+   * with c would await no newcomer.
+   */
+  private void requireVotersToKnowOfGrowth(Membership next) {
+    List<NodeId> seats = seatsOf(next);
+    if (seats.size() % 2 == 0 || seats.size() <= seatsOf(log.membership()).size()) {
+      return;
+    }
+    for (Progress voter : followers.all()) {
+      MemberHistory known =
+          log.members().truncateAfter(Math.max(voter.durable(), roster.heldBy(voter.node())));
+      if (voter.isVoter() && !seats.stream().allMatch(known::knows)) {
+        throw new IllegalStateException(
+            "the voter %s has not caught up with the new members; start it, or remove it first"
+                .formatted(voter.name()));
+      }
+    }
+  }
+
+  /** The voters, and those that will become voters by themselves. */
+  private static List<NodeId> seatsOf(Membership list) {
+    return list.members().keySet().stream()
+        .filter(node -> list.suffrageOf(node) != Suffrage.NONVOTER)
+        .toList();
   }
 
   /** Whether a majority of these voters answers, with disks that are at most so far behind. */

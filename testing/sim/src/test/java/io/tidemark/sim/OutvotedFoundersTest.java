@@ -5,6 +5,7 @@ import static io.tidemark.consensus.membership.MemberChange.Kind.REMOVE;
 import static java.time.Duration.ofSeconds;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
@@ -18,12 +19,40 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Three voters grow to five while one is down, and the other two go back to before that. */
+/** Three voters grow to five, and their disks go back to before that. */
 class OutvotedFoundersTest {
   private static final List<String> NEWCOMERS = List.of("east-8", "east-9");
 
   private final Scenario s = new Scenario(3);
   private final List<Machine> founders = s.cluster.machines();
+
+  @Test
+  void twoOldImagesNeverBecomeAMinorityWhileTheThirdFounderKnowsOfNoNewcomer() {
+    Machine down = s.allBut(s.leader()).getLast();
+    down.powerOff();
+    List<Machine> imaged = s.allBut(down);
+    imaged.forEach(Machine::backUp);
+    NEWCOMERS.forEach(s::add);
+    assertThat(s.change(PROMOTE, "east-8")).isCompleted();
+
+    assertThatThrownBy(s.change(PROMOTE, "east-9")::join)
+        .hasMessageContaining("the voter %s has not caught up", down.name());
+
+    down.start();
+    s.run(ofSeconds(2));
+    TxId id = goBack(imaged, this::promote);
+    down.powerOff();
+    startFoundersAlone(Cluster.Files.STALE);
+    assertThatTheyWaitAndKeep(id);
+  }
+
+  @Test
+  void butAFounderThatKnewOfTheNewcomersMayBeDown() {
+    NEWCOMERS.forEach(s::add);
+    s.leader().powerOff();
+
+    promote();
+  }
 
   @Test
   void theyWaitForTheNewcomersThatTheirConfigurationLists() {
@@ -58,7 +87,7 @@ class OutvotedFoundersTest {
 
   @Test
   @KnownIssue(
-      value = "Founders on old images go on alone if nothing names a later voter",
+      value = "If all founders are on old images, they go on alone if nothing names a later voter",
       failsWith = "founders that lead")
   void andIfNothingNamesANewcomer() {
     growAndGoBack();
@@ -217,10 +246,11 @@ class OutvotedFoundersTest {
   }
 
   private TxId goBackFrom(Runnable growth) {
-    Machine down = s.allBut(s.leader()).stream().filter(founders::contains).toList().getLast();
-    down.powerOff();
-    List<Machine> imaged = s.allBut(down).stream().filter(founders::contains).toList();
-    imaged.forEach(Machine::backUp);
+    founders.forEach(Machine::backUp);
+    return goBack(founders, growth);
+  }
+
+  private TxId goBack(List<Machine> imaged, Runnable growth) {
     growth.run();
     TxId id = s.commit(s.leader());
     s.run(ofSeconds(1));
