@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param floors proved commits that the node's committed log does not contain
  * @param loss why the disk ceased to be intact; empty if it is intact, or never was
  * @param cleanStop how the last confirmed boot ended, if it prepared for a reboot
+ * @param recoveryTerm the term that a recovery jumped to, until a commit has followed; or 0
  */
 public record Vote(
     long term,
@@ -25,7 +26,8 @@ public record Vote(
     Map<NodeId, Long> boots,
     List<Floor> floors,
     String loss,
-    @Nullable CleanStop cleanStop) {
+    @Nullable CleanStop cleanStop,
+    long recoveryTerm) {
   public static final Vote NONE = new Vote(0, null);
 
   private static final int NOBODY = -1;
@@ -40,7 +42,7 @@ public record Vote(
   }
 
   public Vote(long term, @Nullable String votedFor, boolean intact) {
-    this(term, votedFor, intact, Map.of(), List.of(), "", null);
+    this(term, votedFor, intact, Map.of(), List.of(), "", null, 0);
   }
 
   /** A vote on a disk that is not known to be intact. */
@@ -50,7 +52,7 @@ public record Vote(
 
   /** This vote, on a disk that is now known to lack nothing. */
   public Vote trusted() {
-    return new Vote(term, votedFor, true, boots, floors, "", null);
+    return new Vote(term, votedFor, true, boots, floors, "", null, recoveryTerm);
   }
 
   /**
@@ -59,7 +61,7 @@ public record Vote(
    */
   public Vote distrusted(String reason) {
     String kept = reason.substring(0, Math.min(reason.length(), MAX_LOSS_CHARS));
-    return intact ? new Vote(term, votedFor, false, boots, floors, kept, null) : this;
+    return intact ? new Vote(term, votedFor, false, boots, floors, kept, null, recoveryTerm) : this;
   }
 
   /** Words for the operator. Ask only if the disk is not intact. */
@@ -68,21 +70,25 @@ public record Vote(
   }
 
   public Vote withBallot(long inTerm, @Nullable String node) {
-    return new Vote(inTerm, node, intact, boots, floors, loss, cleanStop);
+    return new Vote(inTerm, node, intact, boots, floors, loss, cleanStop, recoveryTerm);
   }
 
   public Vote withBoots(Map<NodeId, Long> latest) {
-    return new Vote(term, votedFor, intact, latest, floors, loss, cleanStop);
+    return new Vote(term, votedFor, intact, latest, floors, loss, cleanStop, recoveryTerm);
   }
 
   public Vote withFloors(List<Floor> kept) {
     return kept.equals(floors)
         ? this
-        : new Vote(term, votedFor, intact, boots, kept, loss, cleanStop);
+        : new Vote(term, votedFor, intact, boots, kept, loss, cleanStop, recoveryTerm);
   }
 
   public Vote withCleanStop(@Nullable CleanStop stop) {
-    return new Vote(term, votedFor, intact, boots, floors, loss, stop);
+    return new Vote(term, votedFor, intact, boots, floors, loss, stop, recoveryTerm);
+  }
+
+  public Vote withRecoveryTerm(long due) {
+    return new Vote(term, votedFor, intact, boots, floors, loss, cleanStop, due);
   }
 
   /** Only the term and the vote. The rest is in the vote file alone. */

@@ -17,7 +17,10 @@ import java.util.TreeMap;
 final class VoteFile {
   static final String NAME = "vote";
 
-  private static final FileEnvelope FORMAT = new FileEnvelope("TMVT", 1, 3, "vote file");
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMVT", 1, 4, "vote file");
+
+  /** Release 0.3.0 reads this version. */
+  private static final FileEnvelope WITHOUT_RECOVERY = new FileEnvelope("TMVT", 1, 3, "vote file");
 
   /** Release 0.2.0 reads this version. It has room for one floor with no head. */
   private static final FileEnvelope WITHOUT_HEADS = new FileEnvelope("TMVT", 1, 2, "vote file");
@@ -31,6 +34,11 @@ final class VoteFile {
   /** Stands in place of a loss's length, if a clean stop follows. A lost disk has none. */
   private static final short CLEAN_STOP = -1;
 
+  private static final int INTACT = 1;
+
+  /** Set beside {@link #INTACT} if a recovery's term follows. */
+  private static final int RECOVERY = 2;
+
   private VoteFile() {}
 
   static void write(Disk disk, Vote vote) {
@@ -43,10 +51,15 @@ final class VoteFile {
             fields.length
                 + loss.length
                 + 1
+                + Long.BYTES
                 + (vote.boots().size() + 1) * MAX_BOOT_BYTES
                 + (stop == null ? 0 : (stop.keepers().size() + 1) * MAX_BOOT_BYTES)
                 + floors.size() * MAX_FLOOR_BYTES);
-    body.put(fields).put((byte) (vote.intact() ? 1 : 0));
+    boolean recovers = vote.recoveryTerm() > 0;
+    body.put(fields).put((byte) ((vote.intact() ? INTACT : 0) | (recovers ? RECOVERY : 0)));
+    if (recovers) {
+      body.putLong(vote.recoveryTerm());
+    }
     new TreeMap<>(vote.boots())
         .forEach(
             (node, boot) -> putText(body, node.name()).putInt(node.generation()).putLong(boot));
@@ -67,7 +80,8 @@ final class VoteFile {
       floors.forEach(floor -> putIfItHasAHead(body, floor));
     }
     boolean hasHeads = floors.stream().anyMatch(floor -> floor.head() != null);
-    disk.replace(NAME, (hasHeads || stop != null ? FORMAT : WITHOUT_HEADS).wrap(body.flip()));
+    FileEnvelope older = hasHeads || stop != null ? WITHOUT_RECOVERY : WITHOUT_HEADS;
+    disk.replace(NAME, (recovers ? FORMAT : older).wrap(body.flip()));
   }
 
   private static void putCleanStop(ByteBuffer out, CleanStop stop) {
@@ -123,7 +137,9 @@ final class VoteFile {
   /** Version 1 ends before the flag, and its disks count as intact. */
   private static Vote decode(ByteBuffer body) {
     Vote vote = Vote.decode(body);
-    boolean intact = !body.hasRemaining() || body.get() != 0;
+    int flags = body.hasRemaining() ? body.get() : INTACT;
+    boolean intact = (flags & INTACT) != 0;
+    long recoveryTerm = (flags & RECOVERY) == 0 ? 0 : body.getLong();
 
     var boots = new TreeMap<NodeId, Long>();
     while (body.hasRemaining()) {
@@ -149,6 +165,7 @@ final class VoteFile {
     }
     return (intact ? vote.withCleanStop(stop) : vote.distrusted(new String(loss, UTF_8)))
         .withBoots(boots)
+        .withRecoveryTerm(recoveryTerm)
         .withFloors(floors);
   }
 }

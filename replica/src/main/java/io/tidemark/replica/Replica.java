@@ -36,6 +36,7 @@ import io.tidemark.replica.status.Watches;
 import io.tidemark.store.Store;
 import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -368,6 +369,11 @@ public final class Replica {
     @Override
     public void checkpointNeeded(String source, long throughSeqno) {
       environment.checkpointNeeded(source, throughSeqno);
+    }
+
+    @Override
+    public Instant date() {
+      return environment.wallClock().instant();
     }
 
     @Override

@@ -77,6 +77,8 @@ public final class Ballots {
             request.term(),
             request.poll(),
             now,
+            state.isCold(),
+            host.date(),
             state.sightings(),
             state.floors().proofs());
     host.send(request.from().member(), vote);

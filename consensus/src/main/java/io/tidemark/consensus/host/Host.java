@@ -7,6 +7,7 @@ import io.tidemark.consensus.message.Route;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Set;
 
 /**
@@ -50,6 +51,9 @@ public interface Host {
    * Repeated about once a second while it is so.
    */
   void checkpointNeeded(String source, long throughSeqno);
+
+  /** What this machine's wall clock shows. */
+  Instant date();
 
   /** The machines that the configuration lists, and those that were turned away as it did not. */
   default Set<NodeId> knownMachines() {

@@ -6,6 +6,7 @@ import io.tidemark.log.Floor;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +26,13 @@ public sealed interface Message {
    *
    * @param incarnation where its history was last restored, or null while its log is empty
    * @param termHash that of its log's last term, which tells two elections of one term apart; or 0
+   * @param recoveryTerm the term that a recovery has jumped to, until it knows of a commit from
+   *     then on; or 0
    */
-  record Origin(NodeId node, long boot, @Nullable TxId incarnation, long termHash) {
+  record Origin(
+      NodeId node, long boot, @Nullable TxId incarnation, long termHash, long recoveryTerm) {
     public Origin(NodeId node, long boot, @Nullable TxId incarnation) {
-      this(node, boot, incarnation, 0);
+      this(node, boot, incarnation, 0, 0);
     }
 
     /** A founding member with an empty log. */
@@ -200,13 +204,20 @@ public sealed interface Message {
       Proofs proofs)
       implements Control, Gossip, Stamped {}
 
-  /** Grants what a {@link VoteRequest} asked. */
+  /**
+   * Grants what a {@link VoteRequest} asked.
+   *
+   * @param cold whether the voter has held no lease since it started
+   * @param date by its wall clock
+   */
   record VoteGranted(
       Origin from,
       long toBoot,
       long term,
       Poll poll,
       long stamp,
+      boolean cold,
+      Instant date,
       List<Sighting> sightings,
       Proofs proofs)
       implements Control, Gossip, Stamped {}

@@ -8,7 +8,6 @@ import io.tidemark.consensus.contact.Roster;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.host.Timing;
-import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Poll;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
@@ -16,8 +15,10 @@ import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BinaryOperator;
 
 /**
  * Runs one poll. An election follows only a successful pre-vote, so a member that is cut off or
@@ -35,7 +36,7 @@ final class Candidate implements RaftRole {
   private final Poll poll;
   private final TxId last;
   private final boolean pinned;
-  private final Map<NodeId, Origin> backers = new HashMap<>();
+  private final Map<NodeId, VoteGranted> backers = new HashMap<>();
   private long deadline;
   private long askedAt = NEVER;
 
@@ -68,14 +69,14 @@ final class Candidate implements RaftRole {
 
   void onVote(VoteGranted vote) {
     if (vote.term() == term && vote.poll() == poll && voters.isVoter(vote.from().node())) {
-      backers.put(vote.from().node(), vote.from());
+      backers.put(vote.from().node(), vote);
     }
   }
 
   /** Votes count for as long as the term lasts, also after this role has timed out. */
   boolean hasWon() {
     // One voter may know that another has been superseded.
-    backers.values().removeIf(state.boots()::isSuperseded);
+    backers.values().removeIf(vote -> state.boots().isSuperseded(vote.from()));
     return backers.size() + 1 >= voters.quorum() && state.voteIsDurable();
   }
 
@@ -84,9 +85,17 @@ final class Candidate implements RaftRole {
   }
 
   RaftRole win(long now) {
-    return poll == Poll.PRE_VOTE
-        ? next.candidate(Poll.ELECTION, false, now)
-        : next.leader(pinned, now);
+    if (poll != Poll.PRE_VOTE) {
+      return next.leader(pinned, now);
+    }
+    if (state.isCold() || backers.values().stream().anyMatch(VoteGranted::cold)) {
+      // The earliest date, so that one fast clock cannot use up the terms of the future.
+      state.passTermsBefore(
+          backers.values().stream()
+              .map(VoteGranted::date)
+              .reduce(host.date(), BinaryOperator.minBy(Instant::compareTo)));
+    }
+    return next.candidate(Poll.ELECTION, false, now);
   }
 
   @Override

@@ -19,7 +19,6 @@ import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Archived;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.rejoin.Boots;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.consensus.replication.DiskReads;
 import io.tidemark.consensus.replication.Followers;
 import io.tidemark.consensus.replication.Heartbeats;
@@ -108,9 +107,7 @@ public final class Leader implements RaftRole {
         log.membership().protocol() < Membership.HEADS_PROTOCOL
             ? new byte[0]
             : ByteBuffer.allocate(Long.BYTES).putLong(state.origin().boot() ^ now).array();
-    boolean recovered =
-        term - log.last().term() >= RecoveryOrder.TERM_JUMP
-            || state.floors().breakTerm() > log.last().term();
+    boolean recovered = state.isBreakDue();
     if (recovered) {
       var known =
           ByteBuffer.allocate(Long.BYTES + nonce.length).putLong(state.floors().lastSharedTerm());

@@ -166,6 +166,9 @@ public final class RaftRoles implements Transitions {
       current = before.advance(clock.getAsLong());
       obeyFloors();
     } while (current != before);
+    if (now < current.leaseUntilNanos()) {
+      state.warm();
+    }
     // A node that is killed just after it has told of a commit must not take it for Pending.
     state.observeDisk();
   }
@@ -216,6 +219,7 @@ public final class RaftRoles implements Transitions {
     // Read after the message arrived: promises and stamps must never be dated before their cause.
     long now = clock.getAsLong();
     state.boots().hear(from);
+    state.hearOfRecovery(from.recoveryTerm());
     if (message instanceof Gossip gossip) {
       gossip.sightings().forEach(state.boots()::hear);
       hearProofs(from, gossip, now);

@@ -3,6 +3,7 @@ package io.tidemark.consensus.state;
 import static io.tidemark.consensus.host.Timing.NEVER;
 
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.election.DatedTerms;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.message.Message.DiskState;
@@ -16,10 +17,12 @@ import io.tidemark.consensus.rejoin.Roll;
 import io.tidemark.log.CleanStop;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
+import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
 import io.tidemark.log.WitnessState.PeerNote;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -46,6 +49,8 @@ public final class HardState {
   private long closedToClientsAt;
   private boolean takesClients;
   private boolean hasComparedClocks;
+  private boolean cold = true;
+  private long recoveryTerm;
   private boolean confirmed;
   private Origin origin;
   private @Nullable RecoveryOrder recovery;
@@ -67,6 +72,7 @@ public final class HardState {
     this.host = host;
     this.random = random;
     boots = new Boots(settings.self(), disk);
+    recoveryTerm = disk.vote().recoveryTerm();
     startedAt = now;
     closedToClientsAt = now;
     promiseNanos = settings.timing().promise();
@@ -105,8 +111,10 @@ public final class HardState {
   /** How this member signs its messages. */
   public Origin origin() {
     long termHash = log.terms().hashOf(log.last().term());
-    if (!Objects.equals(origin.incarnation(), log.incarnation()) || origin.termHash() != termHash) {
-      origin = new Origin(settings.self(), boot, log.incarnation(), termHash);
+    if (!Objects.equals(origin.incarnation(), log.incarnation())
+        || origin.termHash() != termHash
+        || origin.recoveryTerm() != recoveryTerm) {
+      origin = new Origin(settings.self(), boot, log.incarnation(), termHash, recoveryTerm);
     }
     return origin;
   }
@@ -172,6 +180,7 @@ public final class HardState {
   }
 
   private void restart(long now) {
+    cold = true;
     confirmed = false;
     recovery = null;
     startedAt = now;
@@ -199,6 +208,7 @@ public final class HardState {
 
   /** Looks at what the disk has synced, and tells the witness before anybody else can hear it. */
   public void observeDisk() {
+    saveRecoveryTerm();
     TxId durable = disk.durable();
     Vote vote = ballotOf(disk.durableVote());
     // A restart loses what is not synced, so only a watermark within that is of use then.
@@ -256,6 +266,56 @@ public final class HardState {
     }
   }
 
+  /** Whether it has held no lease since it started, and so may have forgotten terms. */
+  public boolean isCold() {
+    return cold;
+  }
+
+  /** Takes note that it holds a lease. */
+  public void warm() {
+    cold = false;
+  }
+
+  /**
+   * Moves past all terms that the cluster can have used before this date, so that members on old
+   * images issue no ID again. Release 0.3.0 would take such a jump for a recovery's.
+   */
+  public void passTermsBefore(Instant date) {
+    if (log.committedProtocol() >= Membership.NEWEST_PROTOCOL) {
+      enter(DatedTerms.afterStart(log.terms(), date) - 1);
+    }
+  }
+
+  /** Takes the term of a recovery, which travels with every message that the term itself can. */
+  public void hearOfRecovery(long term) {
+    if (term > log.committed().term()) {
+      recoveryTerm = Math.max(recoveryTerm, term);
+      saveRecoveryTerm();
+    }
+  }
+
+  private void saveRecoveryTerm() {
+    if (recoveryTerm <= log.committed().term()) {
+      recoveryTerm = 0;
+    }
+    if (recoveryTerm != disk.vote().recoveryTerm() && (recoveryTerm == 0 || !mayRunOldRelease())) {
+      disk.saveVote(disk.vote().withRecoveryTerm(recoveryTerm));
+    }
+  }
+
+  /** Whether a leader of this term must begin with a recovery's break. */
+  public boolean isBreakDue() {
+    long last = log.last().term();
+    return floors.breakTerm() > last
+        || (recoveryTerm > last && recoveryTerm <= term())
+        || (mayRunOldRelease() && term() - last >= RecoveryOrder.TERM_JUMP);
+  }
+
+  /** Release 0.3.0 tells of a recovery only by the size of its jump. */
+  private boolean mayRunOldRelease() {
+    return log.membership().protocol() < Membership.NEWEST_PROTOCOL;
+  }
+
   /** Gives this term's vote to a node, unless another has it, even one of the same name. */
   public boolean voteFor(NodeId node) {
     if (disk.vote().votedFor() == null) {
@@ -269,6 +329,7 @@ public final class HardState {
    * lacks nothing: it also marks the disk as intact, which the writer does after the entries.
    */
   public void abstain() {
+    saveRecoveryTerm();
     voteFor(settings.self());
     disk.saveVote(disk.vote().trusted());
   }
@@ -385,7 +446,10 @@ public final class HardState {
     for (Floor floor : proved) {
       highest = Math.max(highest, floor.id().term());
     }
-    enter(
-        recovery == null ? highest : recovery.termAfter(highest, roll.best().from().incarnation()));
+    if (recovery != null) {
+      highest = recovery.termAfter(highest, roll.best().from().incarnation());
+      hearOfRecovery(highest);
+    }
+    enter(highest);
   }
 }

@@ -22,6 +22,7 @@ import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
 import io.tidemark.log.disk.SimulatedDisk;
+import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
@@ -83,6 +84,11 @@ class FollowerTest {
   }
 
   private static final class Deaf implements Host {
+    @Override
+    public Instant date() {
+      return Instant.EPOCH;
+    }
+
     @Override
     public void send(String to, Message.Control message) {}
 

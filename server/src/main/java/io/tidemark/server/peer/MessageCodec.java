@@ -31,6 +31,7 @@ import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.wire.v1.Peer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -67,6 +68,8 @@ public final class MessageCodec {
       case VoteGranted m ->
           out.setVoteGranted(
               Peer.VoteGranted.newBuilder()
+                  .setCold(m.cold())
+                  .setDateMs(m.date().toEpochMilli())
                   .setStamp(m.stamp())
                   .setToBoot(m.toBoot())
                   .setTerm(m.term())
@@ -148,6 +151,8 @@ public final class MessageCodec {
             natural(m.getTerm()),
             Poll.valueOf(m.getPoll().name()),
             m.hasStamp() ? m.getStamp() : Timing.NEVER,
+            m.getCold(),
+            Instant.ofEpochMilli(m.getDateMs()),
             sightings,
             proofs);
       }
@@ -406,7 +411,8 @@ public final class MessageCodec {
             .setName(from.member())
             .setGeneration(from.node().generation())
             .setBoot(from.boot())
-            .setTermHash(from.termHash());
+            .setTermHash(from.termHash())
+            .setRecoveryTerm(from.recoveryTerm());
     TxId incarnation = from.incarnation();
     return incarnation == null ? out : out.setIncarnation(encode(incarnation));
   }
@@ -416,7 +422,8 @@ public final class MessageCodec {
         new NodeId(m.getName(), m.getGeneration()),
         m.getBoot(),
         m.hasIncarnation() ? decode(m.getIncarnation()) : null,
-        m.getTermHash());
+        m.getTermHash(),
+        natural(m.getRecoveryTerm()));
   }
 
   private static Peer.Anchor.Builder encode(Anchor anchor) {

@@ -35,6 +35,7 @@ import io.tidemark.log.LogEntry;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.wire.v1.Peer;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -43,7 +44,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
-  private static final Origin FROM = new Origin(new NodeId("east-1", 2), -7, new TxId(3, 9), -12);
+  private static final Origin FROM =
+      new Origin(new NodeId("east-1", 2), -7, new TxId(3, 9), -12, 1003);
   private static final TxId ID = new TxId(3, 40);
   private static final Anchor ANCHOR = new Anchor(4, new TxId(2, 17), -13);
   private static final Epoch EPOCH = new Epoch(new HistoryId("0123456789abcdef".repeat(2)), 2);
@@ -87,7 +89,8 @@ class MessageCodecTest {
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),
           new LaterTerm(FROM, 6),
           new VoteRequest(FROM, 6, Poll.HANDOVER, ID, -7, SEEN, PROOFS),
-          new VoteGranted(FROM, 12, 6, Poll.PRE_VOTE, -7, SEEN, PROOFS),
+          new VoteGranted(
+              FROM, 12, 6, Poll.PRE_VOTE, -7, true, Instant.ofEpochMilli(99), SEEN, PROOFS),
           new Handover(FROM, 12, 5, true),
           new Hello(FROM, 77, SEEN, PROOFS),
           new Report(

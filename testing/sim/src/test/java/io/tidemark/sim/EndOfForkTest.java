@@ -1,6 +1,7 @@
 package io.tidemark.sim;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -34,6 +35,7 @@ class EndOfForkTest {
     pair = s.allBut(holder);
     s.allowForks();
     List<Machine.Image> snapshots = pair.stream().map(Machine::image).toList();
+    long takenAt = s.world.now();
     for (int elections = 0; elections < 3; elections++) {
       all.forEach(Machine::kill);
       s.cluster.heal(all);
@@ -43,6 +45,8 @@ class EndOfForkTest {
     all.forEach(Machine::kill);
     s.run(ofSeconds(1));
     pair.forEach(machine -> machine.goBackTo(snapshots.get(pair.indexOf(machine))));
+    // With their wall clocks as old, their term is below the holder's.
+    pair.forEach(machine -> machine.setWallClockError(ofNanos(takenAt - s.world.now())));
     s.cluster.heal(pair);
     givenUp = s.commitAndSign(s.leaderAmong(pair));
     holder.start();

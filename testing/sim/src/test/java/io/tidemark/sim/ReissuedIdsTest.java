@@ -13,6 +13,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.Logbook;
+import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
 import java.util.List;
 import java.util.Optional;
@@ -20,14 +21,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** All machines go back to old images, hold the same election again, and issue the same IDs. */
+/**
+ * All machines go back to old images. Until the upgrade from 0.3.0 is finished, they hold the same
+ * election again, and issue the same IDs.
+ */
 class ReissuedIdsTest {
   private static final int KEEPS_ALL = 1 << 30;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void aHeadOfTheFirstTimeStopsTheClusterThoughItsIdIsCommittedAgainAndTrimmed(int voters) {
-    Scenario s = withLogOf(voters, 0);
+    Scenario s = reissuing(voters, 0);
     s.cluster.machines().forEach(Machine::backUp);
     Head first = s.commitAndSign(rebootOntoImages(s, s.cluster.machines()));
     Machine leader = rebootOntoImages(s, s.cluster.machines());
@@ -86,7 +90,7 @@ class ReissuedIdsTest {
   /** The volume ran on another machine meanwhile, so its last ID is above the logbook's. */
   @Test
   void aLogbookOfTheFirstTimeStopsANodeWhoseDataVolumeHasGoneOnFromAnOldImage() {
-    Scenario s = withLogOf(1, KEEPS_ALL);
+    Scenario s = reissuing(1, KEEPS_ALL);
     Machine alone = s.leader();
     alone.backUp();
     Head first = s.commitAndSign(rebootOntoImages(s, List.of(alone)));
@@ -131,7 +135,7 @@ class ReissuedIdsTest {
 
   @Test
   void aFollowerDropsWhatItHasUncommittedFromTheOtherElectionOfItsLeadersTerm() {
-    Scenario s = withLogOf(3, KEEPS_ALL);
+    Scenario s = reissuing(3, KEEPS_ALL);
     List<Machine> all = s.cluster.machines();
     Machine rival = s.leader();
     List<Machine> others = s.allBut(rival);
@@ -169,9 +173,19 @@ class ReissuedIdsTest {
     assertThat(forked.afterRecovery(1002, 14, 2).isLost(ofOtherElection)).isFalse();
   }
 
-  /** The log keeps nothing in memory that it need not. */
+  private static Scenario reissuing(int voters, int keptBytes) {
+    return withLogOf(voters, keptBytes, Membership.HEADS_PROTOCOL);
+  }
+
   private static Scenario withLogOf(int voters, int keptBytes) {
-    var s = new Scenario(Profile.reference(voters).withLog(new LogOptions(500, 0, keptBytes)), 1);
+    return withLogOf(voters, keptBytes, Membership.NEWEST_PROTOCOL);
+  }
+
+  /** The log keeps nothing in memory that it need not. */
+  private static Scenario withLogOf(int voters, int keptBytes, int protocol) {
+    var s =
+        new Scenario(
+            Profile.reference(voters).withLog(new LogOptions(500, 0, keptBytes)), 1, protocol);
     s.allowForks();
     return s;
   }

@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** The archive of a cluster under the usual random faults, and restores from it. */
 class RestoreTest {
-  private static final long NEW_TERM = 1_000_000;
+  private static final long NEW_TERM = Node.EPOCH.toEpochMilli();
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("restore.seeds", 100));

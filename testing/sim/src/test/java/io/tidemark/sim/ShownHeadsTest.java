@@ -90,7 +90,10 @@ class ShownHeadsTest {
   @Test
   void aHeadOfAnotherHistoryStopsNothingEvenThroughANodeThatWasEmpty() {
     var foreign =
-        new Head(new Epoch(new HistoryId("ab".repeat(HistoryId.BYTES)), 0), new TxId(9000, 9), 1);
+        new Head(
+            new Epoch(new HistoryId("ab".repeat(HistoryId.BYTES)), 0),
+            new TxId(Node.EPOCH.toEpochMilli(), 9),
+            1);
     assertThat(s.verdict(s.show(leader, foreign, signer))).isEqualTo(HeadVerdict.FOREIGN);
     all.forEach(Machine::powerOff);
     follower.wipe();

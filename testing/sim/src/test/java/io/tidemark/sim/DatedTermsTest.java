@@ -1,0 +1,111 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.api.TxId;
+import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.message.Message;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An election after a start takes its term from the date, so old images issue no ID again. */
+class DatedTermsTest {
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, true", "1, false", "3, false"})
+  void eachReturnToTheSameImagesGoesOnAboveAllTermsSoFar(int voters, boolean reboots) {
+    var s = new Scenario(voters);
+    s.allowForks();
+    List<Machine> all = s.cluster.machines();
+    List<Machine.Image> images = all.stream().map(Machine::image).toList();
+
+    for (int round = 0; round < 3; round++) {
+      Machine leader = s.leader();
+      leader.kill();
+      leader.start();
+      TxId lost = s.commit(s.leader());
+      all.forEach(machine -> machine.goBackTo(images.get(machine.index())));
+      if (reboots) {
+        all.forEach(Machine::powerOff);
+      }
+      s.run(ofSeconds(1));
+      s.cluster.heal(all);
+
+      assertThat(s.commit(s.leader()).term()).isGreaterThan(lost.term());
+    }
+  }
+
+  @Test
+  void alsoIfTheCandidateHasRunAllAlongAndOnlyItsVoterWentBack() {
+    var s = new Scenario(3);
+    s.allowForks();
+    Machine behind = s.leader();
+    List<Machine> others = s.allBut(behind);
+    Machine.Image snapshot = others.getFirst().image();
+    s.isolate(behind);
+    TxId lost = s.commit(s.leaderAmong(others));
+    others.forEach(Machine::kill);
+    others.getFirst().goBackTo(snapshot);
+    s.run(ofSeconds(1));
+
+    s.cluster.setTap(
+        (from, _, message) -> from.equals(behind) || !(message instanceof Message.VoteRequest));
+    s.cluster.heal(List.of(behind, others.getFirst()));
+
+    assertThat(s.commit(s.leader()).term()).isGreaterThan(lost.term());
+  }
+
+  @Test
+  void oneFastClockDoesNotTakeTheTermIntoTheFuture() {
+    var s = new Scenario(3);
+    Machine fast = s.leader();
+    fast.setWallClockError(ofDays(1000));
+    s.cluster.machines().forEach(Machine::powerOff);
+    s.cluster.heal(s.cluster.machines());
+
+    assertThat(s.term())
+        .isBetween(
+            Node.EPOCH.getEpochSecond(), s.allBut(fast).getFirst().wallClock().getEpochSecond());
+  }
+
+  @Test
+  void theJumpIsNotTakenForARecovery() {
+    var s = new Scenario(3);
+    TxId last = s.commit(s.leader());
+    s.cluster.machines().forEach(Machine::powerOff);
+    s.healAndSettle();
+
+    var never = new TxId(last.term(), last.seqno() + 1);
+    assertThat(s.leader().running().replicaStatus().finalStatus(never)).isEqualTo(TxStatus.INVALID);
+  }
+
+  @Test
+  void aRecoveryIsStillKnownForOneIfAllRebootBeforeItsBreak() {
+    var s = new Scenario(3);
+    s.allowForks();
+    List<Machine> all = s.cluster.machines();
+    Machine left = s.allBut(s.leader()).getFirst();
+    left.powerOff();
+    TxId lost = s.commit(s.leader());
+    s.allBut(left).forEach(Machine::wipe);
+    all.forEach(Machine::powerOff);
+    s.run(ofSeconds(1));
+    s.cluster.setTap((_, _, message) -> !(message instanceof Message.VoteRequest));
+    s.cluster.heal(all);
+    s.run(ofSeconds(2));
+    all.forEach(machine -> s.recover(machine, all));
+    s.await("all are confirmed", () -> all.stream().allMatch(m -> m.witness() != null));
+
+    all.forEach(Machine::powerOff);
+    s.run(ofSeconds(1));
+    s.cluster.setTap((_, _, _) -> true);
+    s.cluster.heal(all);
+
+    var status = s.leader().running().replicaStatus();
+    assertThatThrownBy(() -> status.status(lost, 0)).hasMessageContaining("was lost");
+  }
+}
