@@ -104,7 +104,11 @@ public final class Succession {
           "a later restore into this cluster's folder has taken the archive over");
     }
     KeyClaim.make(archive);
-    byte[] content = Json.write(new Moment(FORMAT, wallMillis)).array();
+    // One that has archived here already was no rehearsal, and may have been the real one for long.
+    byte[] content =
+        writers().contains(archive.incarnation())
+            ? new byte[0]
+            : Json.write(new Moment(FORMAT, wallMillis)).array();
     var record =
         new ArchiveIdentity.Entry(archive.incarnation(), Kind.TAKEOVER, firstTerm + "-" + restored);
     record.putInto(archive, content);
@@ -407,7 +411,12 @@ public final class Succession {
       long term = part.incarnation() == incarnation ? part.lastTerm() : incarnation;
       boolean hasWritten =
           part.incarnation() != incarnation || term > 0 || part.lastSpan().isPresent();
-      return hasWritten && Math.max(incarnation, term) <= millis;
+      return hasWritten
+          && incarnation <= millis
+          && (term <= millis
+              || part.lastReadableChunk()
+                  .filter(chunk -> chunk.terms().incarnation().term() <= millis)
+                  .isPresent());
     }
     if (millis == Long.MAX_VALUE) {
       return true;

@@ -124,7 +124,33 @@ class AbandonedRestoreTest {
     assertThat(reachedBy(ArchiveRestore.to(archive, afterTakeOver))).isEqualTo(first);
   }
 
-  /** But for the take-over, the archive holds the same as in the test above. */
+  @Test
+  void butNotIfTheClusterWasArchivingAllAlong() throws IOException {
+    ArchivedCluster next = restoredTo(commit(old));
+    TxId first = commit(next);
+    long beforeTakeOver = now;
+    commit(next);
+    next.takeOver();
+
+    assertThat(reachedBy(ArchiveRestore.to(archive, beforeTakeOver))).isEqualTo(first);
+
+    commit(old);
+    assertThatThrownBy(() -> ArchiveRestore.to(archive, beforeTakeOver))
+        .hasMessageContaining("--incarnation");
+  }
+
+  @Test
+  void aLateTermDoesNotMakeAClusterSeemYounger() throws IOException {
+    ArchivedCluster next = restoredTo(commit(old));
+    TxId first = commit(next);
+    long then = now;
+    next.term += 86_400;
+    commit(next);
+
+    assertThat(reachedBy(ArchiveRestore.to(archive, then))).isEqualTo(first);
+  }
+
+  /** But for the take-over, the archive holds the same as after a late one. */
   @Test
   void aRehearsalThatWroteLastIsNotRestored() throws IOException {
     ArchivedCluster rehearsal = restoredTo(early);
