@@ -207,7 +207,7 @@ public sealed interface Message {
   /**
    * Grants what a {@link VoteRequest} asked.
    *
-   * @param cold whether the voter has held no lease since it started
+   * @param cold whether the voter has held no lease since it started or woke
    * @param date by its wall clock
    */
   record VoteGranted(

@@ -150,6 +150,7 @@ public final class RaftRoles implements Transitions {
   public void advance() {
     state.observeDisk();
     long now = clock.getAsLong();
+    state.observeClock(now);
     restartIfOutdated(now);
     state.observeClients(now);
     floors.advance(now);
@@ -219,6 +220,7 @@ public final class RaftRoles implements Transitions {
     // Read after the message arrived: promises and stamps must never be dated before their cause.
     long now = clock.getAsLong();
     state.boots().hear(from);
+    state.observeClock(now);
     state.hearOfRecovery(from.recoveryTerm());
     if (message instanceof Gossip gossip) {
       gossip.sightings().forEach(state.boots()::hear);

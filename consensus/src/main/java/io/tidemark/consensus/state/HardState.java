@@ -50,6 +50,7 @@ public final class HardState {
   private boolean takesClients;
   private boolean hasComparedClocks;
   private boolean cold = true;
+  private long steppedAt = NEVER;
   private long recoveryTerm;
   private boolean confirmed;
   private Origin origin;
@@ -266,9 +267,18 @@ public final class HardState {
     }
   }
 
-  /** Whether it has held no lease since it started, and so may have forgotten terms. */
+  /**
+   * Whether it has held no lease since it started or woke, and so may have forgotten terms. To a
+   * machine whose clock counts suspended time, a return to a snapshot looks like a pause.
+   */
   public boolean isCold() {
     return cold;
+  }
+
+  /** Call it before each step or message. */
+  public void observeClock(long now) {
+    cold |= now - steppedAt > settings.timing().diskStall();
+    steppedAt = now;
   }
 
   /** Takes note that it holds a lease. */

@@ -60,6 +60,17 @@ class DatedTermsTest {
   }
 
   @Test
+  void soDoesAMajorityThatWakesWithItsMemory() {
+    var s = new Scenario(3);
+    s.cluster.nodes().forEach(Node::pause);
+    s.run(ofSeconds(5));
+    long wokeAt = s.cluster.machines().getFirst().wallClock().getEpochSecond();
+    s.cluster.nodes().forEach(Node::resume);
+
+    assertThat(s.term()).isGreaterThanOrEqualTo(wokeAt);
+  }
+
+  @Test
   void oneFastClockDoesNotTakeTheTermIntoTheFuture() {
     var s = new Scenario(3);
     Machine fast = s.leader();
