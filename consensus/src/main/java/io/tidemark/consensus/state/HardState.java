@@ -50,7 +50,6 @@ public final class HardState {
   private boolean takesClients;
   private boolean hasComparedClocks;
   private boolean cold = true;
-  private boolean hasSlept;
   private long steppedAt = NEVER;
   private long recoveryTerm;
   private boolean confirmed;
@@ -89,7 +88,6 @@ public final class HardState {
     lostTime = new LostTime(settings.self(), settings.timing());
     List<PeerNote> peers = witness == null ? List.of() : witness.peers();
     peers.forEach(this::recall);
-    steppedAt = peers.stream().mapToLong(PeerNote::askedAt).max().orElse(now);
     witnessed =
         new WitnessState(
             boot, ballotOf(disk.durableVote()), disk.durable(), log.committed(), peers);
@@ -173,10 +171,9 @@ public final class HardState {
   }
 
   private boolean restartIfTimeWasLost(long now) {
-    if (!lostTime.isProved(log.membership(), now) && !hasSlept) {
+    if (!lostTime.isProved(log.membership(), now)) {
       return false;
     }
-    hasSlept = false;
     host.note(
         "is unconfirmed: its peers' clocks have run on, so this machine was suspended or set back");
     restart(now);
@@ -281,7 +278,6 @@ public final class HardState {
   /** Call it before each step or message. */
   public void observeClock(long now) {
     cold |= now - steppedAt > settings.timing().diskStall();
-    hasSlept |= now - steppedAt > settings.timing().patience();
     steppedAt = now;
   }
 
