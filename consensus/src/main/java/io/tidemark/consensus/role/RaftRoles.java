@@ -178,9 +178,6 @@ public final class RaftRoles implements Transitions {
   public void show(Floor floor, HashCheck onDisk) {
     long now = clock.getAsLong();
     floors.add(floor, onDisk, now);
-    if (!floor.serial().isEmpty()) {
-      state.hearClient();
-    }
     obeyFloors();
     if (floors.lacksAny()) {
       roster.greetSoon(now);

@@ -4,7 +4,6 @@ import static io.tidemark.consensus.host.Timing.NEVER;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.election.DatedTerms;
-import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.message.Message.DiskState;
@@ -51,7 +50,6 @@ public final class HardState {
   private boolean takesClients;
   private boolean hasComparedClocks;
   private boolean cold = true;
-  private boolean needsOutsideWord;
   private long steppedAt = NEVER;
   private long recoveryTerm;
   private boolean confirmed;
@@ -80,7 +78,6 @@ public final class HardState {
     closedToClientsAt = now;
     promiseNanos = settings.timing().promise();
     confirmed = witness != null;
-    needsOutsideWord = witness == null && log.hasBegun();
     boot = witness != null ? boots.resume(witness.bootId()) : boots.next(random);
     origin = new Origin(settings.self(), boot, log.incarnation());
     boots.hear(origin);
@@ -401,16 +398,7 @@ public final class HardState {
   public boolean awaitsClients(long now) {
     return promisedUntil == NEVER
         && log.hasBegun()
-        && (now - closedToClientsAt < host.reconnectTime().toNanos() || !isVouchedFromOutside());
-  }
-
-  private boolean isVouchedFromOutside() {
-    return !needsOutsideWord || floors.archive().state() == ArchiveEvidence.State.REACHED;
-  }
-
-  /** Takes note that a client has shown a signed head. */
-  public void hearClient() {
-    needsOutsideWord = false;
+        && now - closedToClientsAt < host.reconnectTime().toNanos();
   }
 
   /** The port counts as open from the first step that sees it so, however late that step comes. */
