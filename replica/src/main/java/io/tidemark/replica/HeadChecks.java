@@ -147,7 +147,9 @@ public final class HeadChecks {
       remember(check.head);
     }
     size.decrementAndGet();
-    if (isOnDisk) {
+    if (verdict == HeadVerdict.TOO_OLD && !isOnDisk) {
+      check.result.complete(HeadVerdict.CONTRADICTED);
+    } else if (isOnDisk) {
       check.result.completeExceptionally(unread(check));
     } else {
       check.result.complete(verdict);
