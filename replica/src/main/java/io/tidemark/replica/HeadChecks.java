@@ -147,9 +147,7 @@ public final class HeadChecks {
       remember(check.head);
     }
     size.decrementAndGet();
-    if (verdict == HeadVerdict.TOO_OLD && !isOnDisk) {
-      check.result.complete(HeadVerdict.CONTRADICTED);
-    } else if (isOnDisk) {
+    if (isOnDisk) {
       check.result.completeExceptionally(unread(check));
     } else {
       check.result.complete(verdict);
