@@ -265,12 +265,7 @@ public final class TermHistory {
   }
 
   private boolean mayFollowALoss(int index) {
-    // A cluster that has gone back skips terms, as the next one comes from the date.
-    boolean skips = index > 0 && index < terms.length && terms[index] > terms[index - 1] + 1;
     for (int i = index; i < terms.length; i++) {
-      if (skips && gaps[i] == Gap.RESTORE) {
-        return true;
-      }
       if (gaps[i] != Gap.NONE && i - reaches[i] <= index) {
         return true;
       }
