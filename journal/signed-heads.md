@@ -62,7 +62,14 @@ The cost to a cluster's throughput was not measured.
 
 ## Looked at again for 0.4.0
 
-A fork within one election cannot be seen once the log there is trimmed. Keeping every entry's hash would take about 1.4 GB a day at 2,000 entries a
-second, for ever, and refusing such heads would shut out each client that was away for long.
-`ReissuedIdsTest.aForkWithinATermIsSeenThoughTheLogIsTrimmed` is the known issue. An unsigned head cannot be allowed to stop the cluster, since any
-bank could make one up. Its own client does notice the loss, and one that needs more awaits `signedHeadAsync`.
+**A fork within one term, once the log there is trimmed.** It now takes a majority that is resumed together with its memory, since a leader that is resumed alone [notices](bugs/resumed-snapshot-votes.md) or steps down.
+Take two histories that differ only in one trimmed entry, whose rows have since been overwritten. A head of that entry is true in one and false in the other. The later running hashes differ, but cannot be checked against the head without the entries between.
+So a node needs something for every entry that any node may have signed, for ever. That is possible, at about 1.4 GB a day for 2,000 entries a second, but then no disk stays flat. It was not built.
+
+The other way out is to pass no such head, which was tried at @C. `ReissuedIdsTest.aForkWithinATermIsSeenThoughTheLogIsTrimmed`, the known issue, then passed, and 10 of 40 sound seeds told a client of a loss that had not happened.
+
+**The last 100 ms.** A true unsigned head of a lost commit has the same bytes as one that a bank has made up, so it cannot stop the cluster. Its own client does notice the loss, and one that needs more awaits `signedHeadAsync`.
+A keyed hash on each head would tell the two apart for the node that made it. That changes every client's heads, and has not been tried.
+
+**Copies of the machines.** In one run the copies are a rehearsal. In another the cluster has moved to them, and the originals were started by mistake. Each side has the same disks and messages in both, and each has told clients Committed.
+The originals must stop in the second run, so they do in the first. A signing key that is tied to its machine shows only that the head came from other machines, which is so in both.

@@ -33,10 +33,5 @@ would tell a copy too, but some file systems renumber at a mount, and a recursiv
 
 ## Looked at again for 0.4.0
 
-`ReissuedIdsTest.aClusterOnOldImagesWaitsThoughNobodyShowsAHead` is the known issue.
-
-**Failed try.** A roll call was made to end in a term that is up to 300 higher, at random, so that at least the lost IDs would seldom be issued again.
-In the simulator's story the ID was then not reissued. But four sets of random seeds and one of `RestoreTest` failed, with a final status that could
-no longer be had, or with no progress. Those were not traced. The jump saves no commit and only lowers a chance, and it undermines the margin of 1,000
-terms by which a recovery passes unseen ones. A jump by the wall clock would compete with the terms that order restores and recoveries, and was not
-run.
+`ReissuedIdsTest.aClusterOnOldImagesWaitsThoughNobodyShowsAHead` is the known issue. Waiting for word from outside was [tried](outvoted-founders-go-on-alone.md) at @B, and kept a cluster down after a plain power cut, as the argument above says that it must.
+Such a cluster does [no longer issue the lost IDs again](../dated-terms.md).

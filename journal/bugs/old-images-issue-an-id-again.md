@@ -13,3 +13,5 @@ The client's ID was still "Committed", and a linearizable read with `after=5.6` 
 A client that shows no head [cannot be told](../../docs/known-issues.md#assumptions) until somebody else's head has stopped the cluster.
 
 **Test.** `SetBackClusterIT.oldImagesThatIssuedAnIdAgainStopAtItsSignedHeadUntilRecoverGivesItUp`.
+
+**The cause was removed in 0.4.0.** An election after a start [takes its term from the date](../dated-terms.md), so the ID is not issued again. `DatedTermsTest` shows it.

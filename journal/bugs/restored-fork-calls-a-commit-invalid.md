@@ -31,7 +31,18 @@ It now also remembers each head that a later term's has replaced, up to 64 in al
 **Test.** Two in `CarryingHeadsTest`, on the restore of a fork and on a commit of an earlier term, were seen to fail without the fix. They use scripted nodes.
 For the second, `RestoredHeadsIT` forks a real node and restores it once for each way, `LostIdsTest` has the rule, and the simulator's disasters now restore a side of a fork too.
 
-## Looked at again for 0.4.0
+## Why an unnoticed fork cannot be fixed
 
-With no word of the fork, the backup has the bytes of a sound cluster's, so `LostIdsTest.soIsACommitOfAForkThatNobodyHadNoticed` is a known issue
-whose twin demands the opposite answer. A try at keeping the two sides from sharing IDs [failed](old-disks-on-a-majority.md).
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| 1.11 | Is Committed | Is Pending, and on no disk |
+| Then | The machines start on images that end at 1.10 | The power fails, and the machines start |
+| After a restore, 1.11 must be | Not Invalid | Invalid, by guarantee 13 |
+
+The disks are the same from the start on, and so is every later backup and archive. A restore is a function of those, so it gives one answer for both. The cluster itself already called 1.11 Invalid in both, and the restore only keeps that status.
+
+**Failed try,** at @D. A restored cluster said `LOST` for the IDs just before a term that had skipped others, as [one after a start](../dated-terms.md) does. Writes that a plain change of leader had undone mostly stayed Invalid.
+`LostIdsTest.soIsACommitOfAForkThatNobodyHadNoticed`, the known issue, then passed. Its twin failed, and so did 17 of the 100 seeds of `RestoreTest`, in which a write that ordinary faults had undone "may have been Committed".
+That breaks a guarantee after a power cut, to soften an answer after a majority has lost data unnoticed, so it was taken out.
+
+The two sides of a fork no longer share IDs, within [the limits of dated terms](../dated-terms.md#what-is-left).

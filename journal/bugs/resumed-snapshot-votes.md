@@ -1,8 +1,8 @@
 # A node resumed from a snapshot of its running machine voted with the snapshot's old disk
 
-Kind: loss. State: open where no head is in reach.
+Kind: loss. State: open where no head is in reach and the machine's clock counts the time that it lost.
 
-**Since 0.3.0.** Clients show their heads, which nodes keep as [floors](../floors.md). A head that comes within 2 s keeps the pair from electing, and the write returns with its holder. A later one stops the cluster. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). `ResumedSnapshotTest` and `MovedMemberTest.aClientsHeadKeepsAResumedSnapshotFromElectingThoughNoPeerHasHeardFromIt` assert both. The rest of this page describes 0.2.0.
+**Since 0.3.0.** Clients show their heads, which nodes keep as [floors](../floors.md). A head that comes within 2 s keeps the pair from electing, and the write returns with its holder. A later one stops the cluster. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). `ResumedSnapshotTest` and `MovedMemberTest.aClientsHeadKeepsAResumedSnapshotFromElectingThoughNoPeerHasHeardFromIt` assert both. The next paragraphs describe 0.2.0.
 
 **Found by** reasoning: the guarantees of 0.1.0 state it as an assumption. The simulator shows it.
 
@@ -55,8 +55,35 @@ Code for the last could not have been run against the device, and would do nothi
 
 **Cost.** One number for each member in those messages.
 
-## Looked at again for 0.4.0
+## Fixed in 0.4.0, if the clock goes back with the machine
 
-Keeping on disk what peers held was weighed and not built. A peer's head already goes into the vote file once a node has lacked it for a second, so it
-would add only a restart within that second, and nothing for a peer that was down or cut off. For that peer the two runs above are still the same.
-`ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach` is the known issue.
+The argument above has a gap. It says that b and c are in the same state in both runs, "clocks included", and that is true. But in both, c's monotonic clock has lost time against b's, which no
+pause or restart of a process can cause. The earlier try compared c's two clocks with each other, and both are part of the snapshot. A peer's clock is not.
+
+**Fix.** `LostTime` keeps a reading of each peer's monotonic clock. Votes, requests for them and acknowledgements carry the sender's. A node ignores those of a peer whose clock has gained
+over 1 s and 2.5% on its own. Unless a majority's clocks have kept step with its own, it then counts as rebooted, so a leader or all voters must confirm it. The witness keeps the readings, since the process may be stopped in the snapshot.
+
+A peer that has rebooted since has a new clock. But it was confirmed after the snapshot, and heard then what c held. The witness now keeps that too. The disk need not, because a peer that has lost its witness needs a leader or all voters anyway.
+
+**Tests.** `LostTimeTest`. Without the fix, five of its cases committed something else in the write's place, and two more failed. Four others show that a pause of the process, a step of a wall clock, drift, and one peer's leaping clock cost nothing.
+No virtual machine was snapshotted.
+
+**Cost.** A machine that is suspended for over a second, with its clock stopped, costs what a reboot does. If a member is gone and that machine is needed for the majority, the cluster waits. Votes have 9 more bytes, and the witness 32 for each of up to ten other voters.
+
+## What stays open, and why no fix is possible
+
+Some hypervisors move the guest's clock on by the time for which the snapshot lay. Cloud Hypervisor's pull request 8256 makes it do so. Take such a clock, and a snapshot of c at time t, when b has just been cut off.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| From t to u | a and c commit a write | c's process is paused, or is down |
+| At u | a dies for good, and c returns to the snapshot | a dies for good, and c's process goes on |
+| b and c must | Wait | Elect, as one node of three has failed |
+
+At u, c has the memory, disk and witness of t in both runs, and both of its clocks show u. b has received nothing since t in either, and its connections to c are equally dead. So whatever they do in run 2, they do in run 1.
+Only the hypervisor knows the difference, and the table above says why a service cannot ask it.
+
+The same holds for a frozen clock if the lost time is within the margin, or if b has never heard from this boot of c, nor of what it held.
+
+**Failed try,** at @A. Every gap of a second in a node's steps, or since its witness's last reading, counted as a reboot. `ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach`, which is run 1 and the known issue, then passed.
+`LostTimeTest.aPauseOfTheProcessCausesNoDoubt` and `MovedMemberTest.butIfItWasNeverSetBackTheyMustElect`, which are run 2, found no leader.

@@ -1,0 +1,41 @@
+# Terms from the date
+
+## The problem
+
+An ID names one transaction only while no term is held twice. Nodes on old images [held the same election again](bugs/old-images-issue-an-id-again.md), so a caller without a head was told Committed of a payment that was gone.
+The disks cannot help, as they are what went back. The date does not go back.
+
+## What was tried
+
+| Option | Result |
+| --- | --- |
+| A roll call ends up to 300 terms higher, at random | It only lowers a chance, and several seeds failed with a final status that could no longer be had. That code was not kept. The cause, by reading, is that a leader took any 1,000 terms since its last entry for a recovery, and the jumps of several nodes add up. Its break then turned Invalid IDs into `LOST` |
+| Every election goes by the date | Not built. A majority that has held a lease all along has forgotten no term |
+| An election goes by the date if one of its members has held no lease since it started or woke | Chosen. 1,000 seeds of disasters passed |
+
+## The decision
+
+A pre-vote says whether its voter is such a member, and gives its date. The candidate takes the earliest date of its majority, so one fast clock uses up nothing. The term is that date's second, counted from 1970 or from the last recovery or restore.
+Recoveries count 100 terms a second and restores 1,000, so each still passes all terms that it cannot see. Nodes wait 2 s after a start, so two starts never share a second.
+
+The size of a jump no longer shows a recovery. So a recovery's term goes into the vote file, and travels with every message, until a commit follows it.
+It decides only whether the next leader writes a break. Restoring the recovery's right to give up floors from the disk would have let a restarted member of the losing side vote.
+
+`DatedTermsTest` has the stories. Those of `ReissuedIdsTest` that need an ID twice now run in a cluster whose upgrade is not finished.
+
+## What it costs
+
+- Terms have ten digits after the first restart of a majority, so the difference of two terms does not count elections.
+- The vote file has a version 4 while a recovery is under way. A vote has up to 9 more bytes.
+- In a restored or recovered cluster, a recovery whose administrator's clock is behind that restore or recovery can take a term below one that lost members have used.
+- A lone node whose clock is a year fast takes a term that a restore passes only nine hours after the cluster's own restore. A cluster that was never restored is far below that.
+
+## What is left
+
+An ID can still be issued again in three cases, in each of which the cluster has also lost commits unnoticed.
+
+- The upgrade from 0.3.0 was not finished when the images were made.
+- A wall clock of the electing majority is as old as the images, or all were fast at an earlier start.
+- The leader and a majority are resumed together with their memory and their clocks, and so hold no election.
+
+In the last two, every input of the nodes is what it was the first time. Only random numbers could differ, and terms must be ordered.
