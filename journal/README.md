@@ -31,6 +31,7 @@ independent testers are given.
 | [Moving the work](moving-the-work.md) | An operator's preference steers hand-overs, and a failover is made of steps that already exist |
 | [Lost disks](lost-disks.md) | A cluster whose disks are mostly lost waits, and is founded only once |
 | [The logbook](logbook.md) | A machine remembers what its data folder held, and so notices an old one after a reboot |
+| [Terms from the date](dated-terms.md) | An election after a start skips all terms that old disks may have forgotten |
 | [Floors](floors.md) | No log that lacks a proved commit leads, and one that contradicts it stops the cluster |
 | [The start decision](start-decision.md) | One pure function judges the disk, and one list says what keeps a node from voting or serving |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
