@@ -26,6 +26,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.system.operate.Shell;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -104,7 +105,17 @@ class SetBackClusterIT {
       }
       assertThat(shell.ok("tidemark get notes payment --dir c --node " + resumed))
           .startsWith("paid");
-      assertThat(shell.ok("tidemark status --dir c")).doesNotContain("Missing");
+      Await.until("any hand-over of the lead to end", PATIENCE, this::isWell);
+    }
+  }
+
+  private boolean isWell() {
+    try {
+      Shell.Result status = shell.run("tidemark status --dir c");
+      assertThat(status.output()).doesNotContain("Missing");
+      return status.exitCode() == 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
