@@ -3,7 +3,7 @@ package io.tidemark.consensus.state;
 import static io.tidemark.consensus.host.Timing.NEVER;
 
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.election.DatedTerms;
+import io.tidemark.consensus.rejoin.DatedTerms;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.message.Message.DiskState;

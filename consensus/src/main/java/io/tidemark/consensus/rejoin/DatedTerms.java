@@ -1,4 +1,4 @@
-package io.tidemark.consensus.election;
+package io.tidemark.consensus.rejoin;
 
 import io.tidemark.log.TermHistory;
 import java.time.Instant;
@@ -12,7 +12,7 @@ import java.time.Instant;
  */
 public final class DatedTerms {
   /** The pace of recoveries. */
-  public static final long MILLIS_PER_RECOVERY_TERM = 10;
+  static final long MILLIS_PER_RECOVERY_TERM = 10;
 
   private static final long MILLIS_PER_START_TERM = 1000;
 
