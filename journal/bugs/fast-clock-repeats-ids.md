@@ -16,4 +16,7 @@ Kind: wrong answer. State: fixed.
 
 **Ruled out,** by reasoning. Spreading the terms above the future time makes them differ, but in a span of hours, during which no further restore is possible. It also loses their order, by which a lost ID is `LOST` and not Invalid.
 
-**What is left.** If one machine runs every step, and its clock is set back afterwards, there was no second clock to ask.
+**A second fix.** If one machine ran every step, and its clock was set back afterwards, the date lay before the terms in use, and every recovery jumped by exactly 1,000. That clock still runs, so the jump now also grows
+by one term a second as it catches up. It is at most a day's seconds, and so delays a later restore by at most 87 s for each node. `RestorationTest.recoveriesDifferThoughTheClockWasSetBackSinceTheRestore` failed without that.
+
+**What is left.** If the clock is set back between two recoveries that know nothing of each other, or passes a whole number of days behind, the later one has the lower term. They then share IDs only if their terms meet by chance.

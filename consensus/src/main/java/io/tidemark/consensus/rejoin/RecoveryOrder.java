@@ -1,9 +1,13 @@
 package io.tidemark.consensus.rejoin;
 
+import static io.tidemark.consensus.rejoin.DatedTerms.MILLIS_PER_RECOVERY_TERM;
+
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
+import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,19 +25,31 @@ public record RecoveryOrder(
   /** More terms than the lost members can have begun unseen, unless by a recovery of their own. */
   public static final long TERM_JUMP = 1000;
 
-  private static final long MILLIS_PER_TERM = 10;
+  /** The nodes of one recovery each add their jump, which can put its term this far ahead. */
+  private static final long MOST_OWN_JUMPS = Membership.MAX_MEMBERS * TERM_JUMP;
+
+  private static final long SECONDS_PER_DAY = Duration.ofDays(1).toSeconds();
 
   /**
    * The term to go on in. No disk that is left may know of an earlier recovery, so only the date
    * can put this one above it. Terms follow that at a tenth of a restore's pace, which is one a
    * millisecond, and so stay below those of any later restore.
    *
+   * <p>A clock that was set back gives a date that the terms have passed. The jump then grows by
+   * one term a second as the clock catches up, over the last day, and likewise over each day
+   * before.
+   *
    * @param highest the highest term that any answer had
    * @param incarnation where this history was last restored, if it has entries
    */
   public long termAfter(long highest, @Nullable TxId incarnation) {
     long first = incarnation == null ? 0 : incarnation.term();
-    return Math.max(highest + TERM_JUMP, first + (date.toEpochMilli() - first) / MILLIS_PER_TERM);
+    long byDate = first + (date.toEpochMilli() - first) / MILLIS_PER_RECOVERY_TERM;
+    if (byDate >= Math.max(first, highest - MOST_OWN_JUMPS)) {
+      return Math.max(highest + TERM_JUMP, byDate);
+    }
+    long secondsBehind = (highest - byDate) / (1000 / MILLIS_PER_RECOVERY_TERM);
+    return highest + TERM_JUMP + SECONDS_PER_DAY - secondsBehind % SECONDS_PER_DAY;
   }
 
   /** Whether a member that was given up has answered after all, or another has started anew. */

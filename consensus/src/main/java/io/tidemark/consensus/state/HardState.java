@@ -3,7 +3,6 @@ package io.tidemark.consensus.state;
 import static io.tidemark.consensus.host.Timing.NEVER;
 
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.rejoin.DatedTerms;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.message.Message.DiskState;
@@ -11,6 +10,7 @@ import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.rejoin.Boots;
+import io.tidemark.consensus.rejoin.DatedTerms;
 import io.tidemark.consensus.rejoin.LostTime;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.consensus.rejoin.Roll;

@@ -8,7 +8,6 @@ import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.TestNetwork;
@@ -150,9 +149,6 @@ class RestorationTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "once the only clock is set back past a restore, two recoveries take one term",
-      failsWith = "the second recovery's term")
   void recoveriesDifferThoughTheClockWasSetBackSinceTheRestore() throws IOException {
     TxId mark = restore(backup, "n1").position();
     Instant setBack = Instant.ofEpochMilli(mark.term()).minusSeconds(600);

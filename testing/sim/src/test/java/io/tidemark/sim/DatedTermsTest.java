@@ -1,6 +1,7 @@
 package io.tidemark.sim;
 
 import static java.time.Duration.ofDays;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,27 @@ class DatedTermsTest {
     s.cluster.nodes().forEach(Node::resume);
 
     assertThat(s.term()).isGreaterThanOrEqualTo(wokeAt);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "Old images issue an ID again if their wall clocks went back too",
+      failsWith = "the second ID")
+  void andOneWhoseWallClocksWentBack() {
+    var s = new Scenario(1);
+    s.allowForks();
+    Machine alone = s.leader();
+    Machine.Image snapshot = alone.image();
+    long takenAt = s.world.now();
+    var ids = new ArrayList<TxId>();
+    while (ids.size() < 2) {
+      alone.resume(snapshot);
+      alone.setWallClockError(ofNanos(takenAt - s.world.now()));
+      alone.start();
+      ids.add(s.commit(s.leader()));
+    }
+
+    assertThat(ids.getLast()).as("the second ID").isNotEqualTo(ids.getFirst());
   }
 
   @Test
