@@ -20,6 +20,7 @@ import io.tidemark.store.rights.Rights;
 import io.tidemark.store.rights.RuleReader;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +141,29 @@ public final class ReadRights implements Reader, AutoCloseable {
 
   public boolean allows(ReadRule rule, Bytes key) {
     return caller.readsEverything() || rule.allows(caller, key, this);
+  }
+
+  /**
+   * A query at an earlier version runs that version's code, which knows only its own rules. This
+   * refuses a key that they show the caller and today's do not. Null if there can be none.
+   */
+  public @Nullable BiConsumer<Table, Bytes> hiddenSince(Snapshot version) {
+    if (caller.readsEverything() || version.version().seqno() >= watermark.seqno()) {
+      return null;
+    }
+    Catalog then = catalog().at(version);
+    if (then.equals(catalog().latest())) {
+      return null;
+    }
+    return (table, key) -> {
+      ReadRule before = then.table(table.name()).readRule();
+      ReadRule now = catalog().table(table.name(), version).readRule();
+      if (!before.equals(now) && allows(before, key) && !allows(now, key)) {
+        throw TidemarkException.forbidden(
+            "%s may no longer read all that this version of the query would show of %s"
+                .formatted(caller.name(), table.name()));
+      }
+    };
   }
 
   public void requireKey(Table table, Bytes key) {

@@ -7,9 +7,10 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
-import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.replica.propose.Write;
+import io.tidemark.store.Snapshot;
+import io.tidemark.store.StoredTable;
 import io.tidemark.store.app.InBulk;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
@@ -38,6 +39,9 @@ public final class Sweeper {
   /** A page's calls are all that is ever in flight. */
   static final int PAGE_ROWS = 500;
 
+  /** A page of rows ends early once it has this much, and so does one of calls. */
+  private static final int PAGE_BYTES = 4 << 20;
+
   /** It is longer than a round of ten million rows takes. */
   private static final Duration LOOK_AHEAD = Duration.ofMinutes(20);
 
@@ -61,16 +65,22 @@ public final class Sweeper {
 
   private final List<Walk> walks = new ArrayList<>();
   private final Principal self;
+  private final String application;
   private final Consumer<List<Write>> proposer;
   private final Runnable onAnswered;
   private final AtomicInteger inFlight = new AtomicInteger();
+
+  /** The size of the arguments of this step's calls so far. */
+  private long callBytes;
 
   /** The first of this step. */
   private @Nullable BadRow badRow;
 
   /** {@code onAnswered} runs, on any thread, when the last call of a page has its answer. */
-  public Sweeper(Principal self, Consumer<List<Write>> proposer, Runnable onAnswered) {
+  public Sweeper(
+      Principal self, String application, Consumer<List<Write>> proposer, Runnable onAnswered) {
     this.self = self;
+    this.application = application;
     this.proposer = proposer;
     this.onAnswered = onAnswered;
   }
@@ -86,7 +96,7 @@ public final class Sweeper {
    *
    * @throws BadRow after the whole step, if it had to pass over any row
    */
-  public boolean step(List<Sweep> sweeps, Reader committed, Instant now) {
+  public boolean step(List<Sweep> sweeps, Snapshot committed, Instant now) {
     badRow = null;
     follow(sweeps);
     walks.forEach(walk -> walk.restartIfRested(now));
@@ -121,10 +131,13 @@ public final class Sweeper {
   }
 
   /** The sweeps take turns, a row at a time. */
-  private void sendDue(Reader committed, Instant now) {
+  private void sendDue(Snapshot committed, Instant now) {
     List<Write> calls = new ArrayList<>();
+    callBytes = 0;
     try {
-      for (int turn = 0, taken = 0; taken < PAGE_ROWS && isAnyDue(now); turn++) {
+      for (int turn = 0, taken = 0;
+          taken < PAGE_ROWS && callBytes < PAGE_BYTES && isAnyDue(now);
+          turn++) {
         Walk walk = walks.get(turn % walks.size());
         if (walk.isAnyDue(now)) {
           taken++;
@@ -169,11 +182,11 @@ public final class Sweeper {
       }
     }
 
-    void noteNextPage(Reader committed, Instant now) {
+    void noteNextPage(Snapshot committed, Instant now) {
       endedAt = now;
       pages++;
       Instant horizon = now.plus(LOOK_AHEAD);
-      List<Row> page = committed.scan(sweep.table(), new KeyRange(from, null), PAGE_ROWS);
+      List<Row> page = pageOf(committed, new KeyRange(from, null));
       List<@Nullable Instant> times = timesOf(page);
       for (int i = 0; i < page.size(); i++) {
         Instant due = times.get(i);
@@ -184,10 +197,19 @@ public final class Sweeper {
           notes.removeLast();
         }
       }
-      if (page.size() == PAGE_ROWS) {
+      long bytes =
+          page.stream().mapToLong(row -> row.key().length() + (long) row.value().length()).sum();
+      if (page.size() == PAGE_ROWS || bytes >= PAGE_BYTES) {
         endedAt = null;
         from = page.getLast().key().successor();
       }
+    }
+
+    /** Rows that have retired to the archive are left out. */
+    private List<Row> pageOf(Snapshot committed, KeyRange range) {
+      List<Row> rows = new ArrayList<>();
+      new StoredTable(sweep.table()).scanKept(committed, range, PAGE_ROWS, PAGE_BYTES, rows::add);
+      return rows;
     }
 
     private List<@Nullable Instant> timesOf(List<Row> page) {
@@ -207,14 +229,17 @@ public final class Sweeper {
     }
 
     /** Reads the row again, since it or the sweep may have changed since it was noted. */
-    void callFirstNoted(Reader committed, Instant now, List<Write> calls) {
-      for (Row row : committed.scan(sweep.table(), KeyRange.only(notes.removeFirst().key), 1)) {
+    void callFirstNoted(Snapshot committed, Instant now, List<Write> calls) {
+      for (Row row : pageOf(committed, KeyRange.only(notes.removeFirst().key))) {
         Instant due = ask(sweep.due()::at, row);
         if (due != null && !due.isAfter(now)) {
           Bytes arguments = ask(each -> Json.write(sweep.arguments().apply(each)), row);
           if (arguments != null) {
+            callBytes += arguments.length();
             calls.add(
-                new Call(Request.ofSweep(self, new Operation.Call(sweep.procedure(), arguments))));
+                new Call(
+                    Request.ofSweep(
+                        self, application, new Operation.Call(sweep.procedure(), arguments))));
           }
         }
       }

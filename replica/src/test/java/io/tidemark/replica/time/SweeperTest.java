@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.embedded.EmbeddedStore;
+import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,10 +38,17 @@ class SweeperTest {
           row -> row.key().asLong() % 2 == 0 ? Instant.EPOCH : null,
           row -> row.key().asLong());
 
-  @AutoClose final EmbeddedStore store = EmbeddedStore.inMemory();
+  private static final Table RECORD = Table.of("record", Table.Layout.RECORD);
+
+  private record App(String name, List<Table> tables, List<Procedure<?>> procedures)
+      implements Application {}
+
+  @AutoClose
+  final EmbeddedStore store = EmbeddedStore.inMemory(new App("app", List.of(RECORD), List.of()));
+
   private final List<Write> sent = new ArrayList<>();
   private final Sweeper sweeper =
-      new Sweeper(new Principal("node", Role.OPERATOR), sent::addAll, () -> {});
+      new Sweeper(new Principal("node", Role.OPERATOR), "app", sent::addAll, () -> {});
 
   @BeforeEach
   void fill() {
@@ -118,6 +131,41 @@ class SweeperTest {
     step(sweeps, Instant.EPOCH.plusSeconds(1));
 
     assertThat(sent).singleElement().matches(write -> write.request().isSweep());
+  }
+
+  @Test
+  void largeRowsAreReadAndCalledForAFewAtATime() {
+    Table large = Table.of("large", Table.Layout.LARGE);
+    Bytes value = Bytes.utf8("x".repeat(1_000_000));
+    LongStream.range(0, 40).forEach(i -> store.put(large, Bytes.ofLong(i), value));
+    Instant soon = Instant.EPOCH.plusSeconds(60);
+    List<Row> seen = new ArrayList<>();
+    var sweeps =
+        List.of(
+            new Sweep(large, "p", row -> seen.add(row) ? soon : null, row -> row.value().asUtf8()));
+
+    step(sweeps);
+    assertThat(seen.size()).as("rows in a page").isLessThan(10);
+    while (step(sweeps)) {}
+    assertThat(seen.size()).isEqualTo(40);
+
+    step(sweeps, soon);
+    assertThat(sent.size()).as("calls in flight").isBetween(1, 10);
+  }
+
+  @Test
+  void aRecordTableIsStillSweptOnceAPeriodHasRetired() {
+    var horizon = new Horizon(1, 0, 0, 1, store.commit(), 0, 0, 0, List.of());
+    var retire = new Mutation.Put(Horizon.TABLE.name(), Horizon.KEY, Json.write(horizon));
+    var _ =
+        store.execute(
+            Request.of(
+                new Principal("node", Role.NODE), new Operation.ServerWrite(List.of(retire))));
+    store.update(tx -> tx.append(RECORD, Bytes.utf8("a/"), Bytes.EMPTY));
+
+    step(List.of(new Sweep(RECORD, "p", _ -> Instant.EPOCH, Row::key)));
+
+    assertThat(sent).hasSize(1);
   }
 
   private boolean step(List<Sweep> sweeps) {

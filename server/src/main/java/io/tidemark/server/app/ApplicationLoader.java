@@ -5,20 +5,17 @@ import java.io.InputStream;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
-import java.security.CodeSource;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Enumeration;
 import java.util.List;
-import java.util.jar.JarEntry;
-import java.util.jar.JarFile;
 import java.util.jar.Manifest;
-import java.util.zip.ZipFile;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Loads an application's jars through the {@link ClassRewriter}. */
+/** Loads an application's jars from memory, through the {@link ClassRewriter}. */
 final class ApplicationLoader extends URLClassLoader {
-  private record OpenJar(URL url, JarFile file) {}
-
-  /** Like the superclass's, these close once the loader is collected. */
-  private final List<OpenJar> jars = new ArrayList<>();
+  private final List<JarInMemory> jars = new ArrayList<>();
 
   static {
     registerAsParallelCapable();
@@ -27,25 +24,15 @@ final class ApplicationLoader extends URLClassLoader {
   ApplicationLoader(List<Path> files, ClassLoader release) throws IOException {
     super("applications", new URL[0], release);
     for (Path file : files) {
-      URL url = file.toUri().toURL();
-      addURL(url);
-      jars.add(
-          new OpenJar(url, new JarFile(file.toFile(), true, ZipFile.OPEN_READ, Runtime.version())));
-    }
-  }
-
-  @Override
-  public void close() throws IOException {
-    super.close();
-    for (OpenJar jar : jars) {
-      jar.file().close();
+      jars.add(new JarInMemory(file));
+      addURL(jars.getLast().url());
     }
   }
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    for (OpenJar jar : jars) {
-      JarEntry entry = jar.file().getJarEntry(name.replace('.', '/') + ".class");
+    for (JarInMemory jar : jars) {
+      JarInMemory.Entry entry = jar.entry(name.replace('.', '/') + ".class");
       if (entry != null) {
         try {
           return define(name, jar, entry);
@@ -57,15 +44,40 @@ final class ApplicationLoader extends URLClassLoader {
     return super.findClass(name); // A manifest's Class-Path may name further jars.
   }
 
+  @Override
+  public @Nullable URL findResource(String name) {
+    return holdersOf(name)
+        .findFirst()
+        .map(jar -> jar.resource(name))
+        .orElseGet(() -> super.findResource(name));
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) throws IOException {
+    Stream<URL> elsewhere =
+        Collections.list(super.findResources(name)).stream()
+            .filter(
+                url ->
+                    holdersOf(name)
+                        .noneMatch(jar -> url.toString().startsWith(jar.resourcePrefix())));
+    return Collections.enumeration(
+        Stream.concat(holdersOf(name).map(jar -> jar.resource(name)), elsewhere).toList());
+  }
+
+  private Stream<JarInMemory> holdersOf(String name) {
+    return jars.stream().filter(jar -> jar.entry(name) != null);
+  }
+
   /**
    * All classes of a package must have the same signers, and those of a sealed one the same jar.
    */
-  private Class<?> define(String name, OpenJar jar, JarEntry entry) throws IOException {
+  private Class<?> define(String name, JarInMemory jar, JarInMemory.Entry entry)
+      throws IOException {
     byte[] code;
-    try (InputStream in = jar.file().getInputStream(entry)) {
-      code = ClassRewriter.rewrite(in.readAllBytes()); // Only now are its signers known.
+    try (InputStream in = entry.open()) {
+      code = ClassRewriter.rewrite(in.readAllBytes());
     }
-    Manifest manifest = jar.file().getManifest();
+    Manifest manifest = jar.manifest();
     if (manifest != null && name.contains(".")) {
       try {
         definePackage(name.substring(0, name.lastIndexOf('.')), manifest, jar.url());
@@ -73,7 +85,6 @@ final class ApplicationLoader extends URLClassLoader {
         // Another class of the package came first.
       }
     }
-    return defineClass(
-        name, code, 0, code.length, new CodeSource(jar.url(), entry.getCodeSigners()));
+    return defineClass(name, code, 0, code.length, entry.source());
   }
 }

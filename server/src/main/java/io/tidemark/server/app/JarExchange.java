@@ -1,7 +1,6 @@
 package io.tidemark.server.app;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.log.disk.DiskFullException;
@@ -39,7 +38,7 @@ public final class JarExchange {
   /** When the copy of each of these versions was last begun, if that was lately. */
   private final Map<String, Long> triedNanos = new HashMap<>();
 
-  private List<Row> stored = List.of();
+  private List<StoredVersion> stored = List.of();
   private long changesRead;
 
   public JarExchange(JarLibrary library, LongSupplier nanoClock) {
@@ -51,18 +50,20 @@ public final class JarExchange {
   public void fetch(Reader committed) {
     long changes = StoredJars.changeCount(committed);
     if (changes != changesRead) {
-      stored = StoredJars.versions(committed);
+      stored =
+          StoredJars.versions(committed).stream()
+              .map(row -> StoredJars.decode(row.value()))
+              .toList();
       Set<String> wanted = new HashSet<>();
-      stored.forEach(row -> wanted.add(row.key().asUtf8()));
+      stored.forEach(version -> wanted.add(version.name()));
       Deployment.all(committed).values().forEach(each -> wanted.addAll(each.versionsInUse()));
       library.keepLoadedOnly(wanted);
       changesRead = changes;
     }
-    for (Row row : stored) {
-      String name = row.key().asUtf8();
-      if (!library.canRun(name) && mayTry(name)) {
+    for (StoredVersion version : stored) {
+      String name = version.name();
+      if (!library.canRun(version) && mayTry(name)) {
         try {
-          StoredVersion version = StoredJars.decode(row.value());
           List<Bytes> jars =
               version.jars().stream().map(jar -> StoredJars.read(committed, jar)).toList();
           library.add(version, jars);

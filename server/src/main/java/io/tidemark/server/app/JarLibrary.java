@@ -72,7 +72,13 @@ public final class JarLibrary implements Library {
       List<String> jars,
       List<String> providers,
       List<String> applications,
-      @Nullable Boolean inLib) {}
+      @Nullable Boolean inLib) {
+    Manifest {
+      if (Stream.of(jars, providers, applications).anyMatch(Objects::isNull)) {
+        throw TidemarkException.badRequest("a field is missing");
+      }
+    }
+  }
 
   private final Path folder;
   private final BuiltIn builtIn;
@@ -157,6 +163,15 @@ public final class JarLibrary implements Library {
   /** Whether the version is held, and has not failed to load. */
   boolean canRun(String version) {
     return manifests.containsKey(version) && !List.of().equals(loaded.get(version));
+  }
+
+  /** The same, if its manifest also says what the state does. That file has no checksum. */
+  boolean canRun(StoredVersion stored) {
+    Manifest held = manifests.get(stored.name());
+    return held != null
+        && held.providers().equals(stored.providers())
+        && held.applications().equals(stored.applications())
+        && canRun(stored.name());
   }
 
   /**

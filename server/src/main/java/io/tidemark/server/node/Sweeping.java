@@ -94,7 +94,7 @@ final class Sweeping implements AutoCloseable {
     OfApplication(String name) {
       this.name = name;
       loop = new DutyLoop("sweeper", this::turn, onFailure);
-      sweeper = new Sweeper(self, replica::submit, loop::wake);
+      sweeper = new Sweeper(self, name, replica::submit, loop::wake);
       loop.start();
     }
 

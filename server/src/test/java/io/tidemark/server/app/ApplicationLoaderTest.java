@@ -162,6 +162,22 @@ class ApplicationLoaderTest {
     }
   }
 
+  @Test
+  void noLaterDamageToAJarReachesAClassOrAResourceThatIsNotInUseYet(@TempDir Path folder)
+      throws Exception {
+    Files.writeString(folder.resolve("fee 100%.txt"), "25");
+    try (var loader = load(folder, "Quitter", QUITTER)) {
+      Path jar = folder.resolve("own.jar");
+      Files.write(jar, new byte[(int) Files.size(jar)]);
+
+      assertThat(loader.loadClass("Quitter$Left").getClassLoader()).isSameAs(loader);
+      assertThat(loader.getResourceAsStream("fee 100%.txt")).hasContent("25");
+      assertThat(loader.resources("fee 100%.txt"))
+          .singleElement()
+          .satisfies(url -> assertThat(url.openStream()).hasContent("25"));
+    }
+  }
+
   /** Old and new compilers' code, with many mentions of classes that are not there. */
   @ParameterizedTest
   @ValueSource(classes = {Splitter.class, Assertions.class, ObjectMapper.class})

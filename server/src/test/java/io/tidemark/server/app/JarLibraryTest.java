@@ -30,8 +30,11 @@ import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JarLibraryTest {
   private static final ReleaseLoader RELEASE =
@@ -277,6 +280,33 @@ class JarLibraryTest {
 
       assertThatThrownBy(library::requireUsableNames).hasMessageContaining(each.name());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"\"shop\", \"ship\"", "applications, aqplications"})
+  void aVersionWhoseManifestHasAWrongBitIsTakenFromTheStateAgain(String right, String wrong)
+      throws IOException {
+    Bytes jar = Bytes.wrap(Files.readAllBytes(shop("")));
+    var version =
+        new StoredVersion(
+            List.of(StoredVersion.StoredJar.of(jar)),
+            List.of(Shop.class.getName()),
+            List.of("shop"),
+            false,
+            true);
+    start().add(version, List.of(jar));
+    try (Stream<Path> files = Files.walk(folder)) {
+      Path manifest =
+          files.filter(file -> file.endsWith(version.name() + ".json")).findAny().orElseThrow();
+      Files.writeString(manifest, Files.readString(manifest).replace(right, wrong));
+    }
+
+    JarLibrary restarted = start();
+
+    assertThat(restarted.canRun(version)).isFalse();
+    restarted.add(version, List.of(jar));
+    assertThat(restarted.canRun(version)).isTrue();
+    assertThat(restarted.find("shop", version.name())).isNotNull();
   }
 
   @Test

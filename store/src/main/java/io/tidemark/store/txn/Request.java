@@ -19,8 +19,8 @@ public record Request(
     long firstAttemptMillis,
     Operation operation,
     String serial) {
-  /** Stands for the serial, and so stays with the request wherever that does. It is no number. */
-  private static final String SWEEP = "sweep";
+  /** With an application's name it stands for the serial, and so stays with the request. */
+  private static final String SWEEP = "sweep:";
 
   public Request(
       Principal caller, @Nullable Bytes requestId, long firstAttemptMillis, Operation operation) {
@@ -33,12 +33,17 @@ public record Request(
   }
 
   /** A call that the leader makes for a {@link io.tidemark.api.procedure.Sweep}. */
-  public static Request ofSweep(Principal node, Operation.Call call) {
-    return new Request(node, null, 0, call, SWEEP);
+  public static Request ofSweep(Principal node, String application, Operation.Call call) {
+    return new Request(node, null, 0, call, SWEEP + application);
   }
 
   public boolean isSweep() {
-    return serial.equals(SWEEP);
+    return serial.startsWith(SWEEP);
+  }
+
+  /** The application that has declared the sweep, or null if this is no sweep's call. */
+  public @Nullable String sweepingApplication() {
+    return isSweep() ? serial.substring(SWEEP.length()) : null;
   }
 
   /** This request, from the holder of a certificate. */

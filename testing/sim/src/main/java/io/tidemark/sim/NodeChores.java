@@ -49,7 +49,8 @@ final class NodeChores {
             store().followCommits(),
             node.machine().clock());
     sweeper =
-        new Sweeper(new Principal(node.machine().name(), Role.OPERATOR), this::expire, () -> {});
+        new Sweeper(
+            new Principal(node.machine().name(), Role.OPERATOR), "sim", this::expire, () -> {});
     ticks = new Ticks(node.service(), store());
     repeat(15, 60, this::moveTail);
     repeat(50, 600, this::readRevocations);

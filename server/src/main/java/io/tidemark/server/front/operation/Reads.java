@@ -192,7 +192,9 @@ final class Reads {
     }
     var archive = new QueryArchive(sources, waitsForArchive);
     try (archive) {
-      return sources.preparer().query(data, access.agreed(), caller, call, archive);
+      return sources
+          .preparer()
+          .query(data, access.agreed(), caller, call, archive, access.hiddenSince(data));
     } catch (TidemarkException e) {
       archive.requireNotNeeded();
       throw e;

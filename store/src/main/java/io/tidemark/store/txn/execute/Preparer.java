@@ -44,6 +44,7 @@ import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -257,6 +258,17 @@ public final class Preparer {
       Principal caller,
       Operation.Call call,
       RetiredRecords archive) {
+    return query(snapshot, rights, caller, call, archive, null);
+  }
+
+  /** The same, with a check of each key that the query reads. */
+  public Result query(
+      Snapshot snapshot,
+      Reader rights,
+      Principal caller,
+      Operation.Call call,
+      RetiredRecords archive,
+      @Nullable BiConsumer<Table, Bytes> keyCheck) {
     Request request = Request.of(caller, call);
     var attempt = new Attempt<>(this, request, request, wallMillis());
     TransactionContext context =
@@ -265,6 +277,7 @@ public final class Preparer {
     context.findRightsIn(rights);
     context.findReachIn(reach);
     context.findRetiredRowsIn(archive);
+    context.checkKeysWith(keyCheck);
     try {
       Result result = perform(call, context, snapshot, RunningCall.Kind.QUERY);
       context.requireInTime(context.finish());

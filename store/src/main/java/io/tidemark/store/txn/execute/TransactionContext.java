@@ -56,6 +56,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -113,6 +114,8 @@ final class TransactionContext implements StoredTransaction {
 
   /** The application whose procedure has called {@link #called}. */
   private @Nullable String callingApplication;
+
+  private @Nullable BiConsumer<Table, Bytes> keyCheck;
 
   /** The procedure, called by another, in which the {@link #failure} arose. */
   private @Nullable Procedure<?> failedIn;
@@ -337,6 +340,9 @@ final class TransactionContext implements StoredTransaction {
       StoredTable stored = enter(table);
       Retirement.requireKept(readWriteSet, table, key);
       Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
+      if (keyCheck != null) {
+        keyCheck.accept(table, key);
+      }
       byte[] value =
           readWriteSet.seesNoSettingsIn(stored) ? null : stored.read(readWriteSet::value, key);
       insideOperation = false;
@@ -360,7 +366,8 @@ final class TransactionContext implements StoredTransaction {
   @Override
   public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
     try {
-      return leave(enter(table).scan(readWriteSet, range, order, limit, Long.MAX_VALUE));
+      return leave(
+          checked(table, enter(table).scan(readWriteSet, range, order, limit, Long.MAX_VALUE)));
     } catch (RuntimeException e) {
       throw failed(e);
     }
@@ -370,10 +377,26 @@ final class TransactionContext implements StoredTransaction {
   public List<Row> scanIndex(
       Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
     try {
-      return leave(enter(table).scanIndex(readWriteSet, index, indexKeys, order, after, limit));
+      return leave(
+          checked(
+              table, enter(table).scanIndex(readWriteSet, index, indexKeys, order, after, limit)));
     } catch (RuntimeException e) {
       throw failed(e);
     }
+  }
+
+  /** Has each key that the run reads checked, which may throw. */
+  void checkKeysWith(@Nullable BiConsumer<Table, Bytes> check) {
+    keyCheck = check;
+  }
+
+  private List<Row> checked(Table table, List<Row> rows) {
+    if (keyCheck != null) {
+      for (Row row : rows) {
+        keyCheck.accept(table, row.key());
+      }
+    }
+    return rows;
   }
 
   @Override
@@ -592,7 +615,12 @@ final class TransactionContext implements StoredTransaction {
 
   @Override
   public @Nullable String callingApplication() {
-    return callingApplication;
+    String sweeping = callingApplication == null ? request.sweepingApplication() : null;
+    String running = sweeping == null ? null : runningProcedure();
+    // A sweep may name another application's procedure, and then its own application is calling.
+    return running == null || Objects.equals(sweeping, catalog().ownerOf(running))
+        ? callingApplication
+        : sweeping;
   }
 
   @Override

@@ -455,6 +455,14 @@ class GoverningTheLedgerTest {
   }
 
   @Test
+  void aSweepThatNamesTheLedgersProcedureCallsItAsItsApplication() {
+    assertThat(run(A, hold("a/h", "app:other"))).isEqualTo("ok");
+
+    assertThat(sweep("fx", RELEASE)).isEqualTo("no_such_hold");
+    assertThat(sweep("other", RELEASE)).isEmpty();
+  }
+
+  @Test
   void aSweepsNettingIsAMembers() {
     Call netting = via("fx", net(new Leg("a/1", -1), new Leg("b/1", 1)));
     assertThat(run(A, grant("app:fx", Level.SPEND, null))).isEqualTo("ok");
@@ -489,8 +497,16 @@ class GoverningTheLedgerTest {
   }
 
   private String sweep(Call call) {
+    return sweep("fx", call);
+  }
+
+  private String sweep(String application, Call call) {
     var operation = new Operation.Call(call.procedure(), Json.write(call.arguments()));
-    return store.execute(Request.ofSweep(OPERATOR, operation)).result().body().asUtf8();
+    return store
+        .execute(Request.ofSweep(OPERATOR, application, operation))
+        .result()
+        .body()
+        .asUtf8();
   }
 
   /** Needs the hold {@code a/h}. */

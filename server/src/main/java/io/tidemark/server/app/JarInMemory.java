@@ -1,0 +1,132 @@
+package io.tidemark.server.app;
+
+import com.google.common.net.UrlEscapers;
+import io.tidemark.api.Bytes;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLConnection;
+import java.net.URLStreamHandler;
+import java.nio.file.Path;
+import java.security.CodeSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
+import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A jar's entries, checked once and kept compressed in memory. Java reads a class at its first use,
+ * checks no checksum, and never tries a failed one again, so that read must not need the disk.
+ */
+final class JarInMemory {
+  record Entry(Bytes compressed, long size, CodeSource source) {
+    InputStream open() {
+      return new InflaterInputStream(new ByteArrayInputStream(compressed.array()));
+    }
+  }
+
+  private final URL url;
+  private final @Nullable Manifest manifest;
+  private final Map<String, Entry> entries = new HashMap<>();
+  private final URLStreamHandler handler =
+      new URLStreamHandler() {
+        @Override
+        protected URLConnection openConnection(URL resource) throws IOException {
+          return new Connection(resource);
+        }
+      };
+
+  JarInMemory(Path file) throws IOException {
+    url = file.toUri().toURL();
+    try (var jar = new JarFile(file.toFile(), true, ZipFile.OPEN_READ, Runtime.version())) {
+      manifest = jar.getManifest();
+      for (JarEntry entry : jar.versionedStream().toList()) {
+        var compressed = new ByteArrayOutputStream();
+        var checksum = new CRC32();
+        try (var in = new CheckedInputStream(jar.getInputStream(entry), checksum);
+            var out = new DeflaterOutputStream(compressed)) {
+          in.transferTo(out); // Only now are its signers known.
+        }
+        if (checksum.getValue() != entry.getCrc()) {
+          throw new IOException(entry.getName() + " in " + file + " is damaged");
+        }
+        var source = new CodeSource(url, entry.getCodeSigners());
+        entries.put(
+            entry.getName(),
+            new Entry(Bytes.wrap(compressed.toByteArray()), entry.getSize(), source));
+      }
+    }
+  }
+
+  URL url() {
+    return url;
+  }
+
+  @Nullable Manifest manifest() {
+    return manifest;
+  }
+
+  @Nullable Entry entry(String name) {
+    return entries.get(name);
+  }
+
+  /** What the URL of each of its entries starts with. */
+  String resourcePrefix() {
+    return "jar:" + url + "!/";
+  }
+
+  /** It is spelt as usual, for libraries that look for the jar behind it. */
+  URL resource(String name) {
+    try {
+      return URL.of(
+          URI.create(resourcePrefix() + UrlEscapers.urlFragmentEscaper().escape(name)), handler);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private final class Connection extends JarURLConnection {
+    Connection(URL resource) throws IOException {
+      super(resource);
+      useCaches = false; // Or a class loader would open the file, to close it later.
+    }
+
+    @Override
+    public void connect() {}
+
+    @Override
+    public InputStream getInputStream() throws IOException {
+      Entry entry = entries.get(getEntryName());
+      if (entry == null) {
+        throw new FileNotFoundException(getURL().toString());
+      }
+      return entry.open();
+    }
+
+    @Override
+    public long getContentLengthLong() {
+      Entry entry = entries.get(getEntryName());
+      return entry == null ? -1 : entry.size();
+    }
+
+    @Override
+    public JarFile getJarFile() throws IOException {
+      var ofFile = (JarURLConnection) URI.create(getURL().toString()).toURL().openConnection();
+      ofFile.setUseCaches(useCaches);
+      return ofFile.getJarFile();
+    }
+  }
+}
