@@ -2,9 +2,11 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
@@ -37,7 +39,7 @@ final class Holds {
     if (tx.get(Tables.HOLDS, key) != null
         || tx.get(Tables.LAPSED_HOLDS, key) != null
         || tx.remembers(Tables.HOLDS, key)
-        || tx.mayLackRememberedKeys()) {
+        || (tx.mayLackRememberedKeys() && !isNamedSinceUpgrade(tx, hold))) {
       throw Declines.HOLD_EXISTS;
     }
     if (hold.hasExpired(tx)) {
@@ -189,5 +191,12 @@ final class Holds {
 
   private static void addHeld(Transaction tx, Hold hold, long delta) {
     tx.add(Tables.HELD, Keys.balance(hold.from(), hold.currency()), delta, Bound.NONE);
+  }
+
+  /** Only a UUID of version 7 shows that no earlier release can have had the name. */
+  private static boolean isNamedSinceUpgrade(Transaction tx, Hold hold) {
+    LedgerTime.Start upgrade = LedgerTime.start(tx);
+    return upgrade != null
+        && RequestId.dateMillis(Bytes.utf8(Keys.localPart(hold.hold()))) > upgrade.millis();
   }
 }

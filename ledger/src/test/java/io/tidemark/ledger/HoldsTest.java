@@ -9,7 +9,6 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Sweep;
-import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -96,20 +95,17 @@ class HoldsTest extends LedgerFixture {
     store.forgetKeys();
 
     assertThat(hold("a/h", 90, null)).isEqualTo("hold_exists");
-    store.finishUpgrade();
-    assertThat(hold("a/h", 90, null)).isEqualTo("ok");
+    long nowMs = store.now.toEpochMilli();
+    assertThat(hold("a/" + RequestId.uuid7(nowMs - 1, 0, 0).asUtf8(), 9, null))
+        .isEqualTo("hold_exists");
+    assertThat(hold("a/" + RequestId.uuid7(nowMs + 1, 0, 0).asUtf8(), 9, null)).isEqualTo("ok");
   }
 
   @Test
-  @KnownIssue(
-      value =
-          "Once the upgrade is declared finished, the late capture of a hold of 0.1.0 takes a new hold of its name",
-      failsWith = "the late capture")
   void aLateCaptureOfSuchAHoldTakesNoNewOne() {
     hold("a/h", 10, null);
     store.call(A, Ledger.RELEASE, new Release("a/h"));
     store.forgetKeys();
-    store.finishUpgrade();
     hold("a/h", 90, null);
 
     assertThat(store.call(B, Ledger.CAPTURE, new Capture("a/h", null, null, null)))

@@ -46,7 +46,7 @@ final class ModelStore {
   private final Map<List<Object>, TxId> versions = new HashMap<>();
   private int requests;
   private long term = 1;
-  private boolean isUpgradeUnfinished;
+  private boolean mayLackKeys;
   Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
 
   /** False to date transactions as release 0.2.0 did, by {@link #now} alone. */
@@ -161,12 +161,7 @@ final class ModelStore {
   /** Leaves the state as release 0.1.0 would have, which remembered no keys. */
   void forgetKeys() {
     rows(REMEMBERED).clear();
-    isUpgradeUnfinished = true;
-  }
-
-  /** As an admin's call of {@code sys.finish_upgrade}. */
-  void finishUpgrade() {
-    isUpgradeUnfinished = false;
+    mayLackKeys = true;
   }
 
   /** Makes all later writes count as Pending, where rights are looked up. */
@@ -285,7 +280,7 @@ final class ModelStore {
 
     @Override
     public boolean mayLackRememberedKeys() {
-      return isUpgradeUnfinished;
+      return mayLackKeys;
     }
 
     @Override

@@ -127,7 +127,7 @@ public interface Transaction extends Reader {
   /**
    * Whether any name may have been in use lately, though {@link #remembers} does not know it. That
    * is so just after an upgrade from release 0.1.0, which remembered no keys. It ends when the
-   * request retention has passed, or an admin declares that nothing of that time is outstanding.
+   * request retention has passed.
    */
   default boolean mayLackRememberedKeys() {
     return false;

@@ -16,8 +16,8 @@ import java.util.List;
 
 /**
  * The procedure by which an admin declares that nothing from the time of release 0.1.0 is
- * outstanding: no request will be resent, and no ended hold captured or released. That ends the
- * refusals of an {@link UnfinishedUpgrade}. The first declaration stays on record as a row.
+ * outstanding: no request will be resent. That ends the refusals of an {@link UnfinishedUpgrade}.
+ * The first declaration stays on record as a row.
  *
  * <p>Release 0.2.0 lacks the procedure. So that a rolling upgrade from it refuses nothing, an admin
  * can declare beforehand with {@code tidemark put upgrades 0.1.0 finished}. A member cannot, as it

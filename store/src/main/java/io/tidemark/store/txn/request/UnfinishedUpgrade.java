@@ -8,8 +8,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells whether requests from the time of release 0.1.0 may still arrive. That release forgot
- * request IDs and remembered no keys, so until then a new ID or name cannot be told from an old
- * one. Thread-safe.
+ * request IDs, so until then a new ID cannot be told from an old one. Thread-safe.
  *
  * <p>Only an admin's declaration ({@link FinishUpgrade}) finishes the upgrade. No length of time
  * does, since a bank may resend an undated request ID at any time.
@@ -40,7 +39,7 @@ public final class UnfinishedUpgrade {
     }
     if (!hasWarned.getAndSet(true)) {
       LOG.warn(
-          "The upgrade from release 0.1.0 is not finished. New holds, and new request IDs other than UUIDv7, may be refused until an admin calls {}",
+          "The upgrade from release 0.1.0 is not finished. New request IDs other than UUIDv7 may be refused until an admin calls {}",
           FinishUpgrade.PROCEDURE);
     }
     return true;
@@ -59,7 +58,8 @@ public final class UnfinishedUpgrade {
     return hasAny;
   }
 
-  private static boolean hasRunFirstRelease(Snapshot state) {
-    return state.requestFloorMillis() != 0 || RequestSpelling.anyFrozenKey(Bytes.EMPTY, state);
+  /** No declaration ends that either. */
+  public boolean hasRunFirstRelease(Snapshot state) {
+    return state.requestFloorMillis() != 0 || hasOldIdsAt(state);
   }
 }

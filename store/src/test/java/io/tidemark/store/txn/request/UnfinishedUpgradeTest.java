@@ -43,6 +43,7 @@ class UnfinishedUpgradeTest {
   void aStoreThatNeverRanTheFirstReleaseWaitsForNothing() {
     try (var store = open()) {
       assertIsFinished(store);
+      assertThat(mayLackKeys(store)).isFalse();
     }
   }
 
@@ -100,6 +101,15 @@ class UnfinishedUpgradeTest {
   }
 
   @Test
+  void theDeclarationFreesNoNames() {
+    leaveOldState();
+    try (var store = open()) {
+      store.finishUpgrade();
+      assertThat(mayLackKeys(store)).isTrue();
+    }
+  }
+
+  @Test
   void timeAloneFreesNamesButNotRequestIds() {
     leaveOldState();
     try (var store = open()) {
@@ -116,7 +126,6 @@ class UnfinishedUpgradeTest {
 
   private void assertIsFinished(EmbeddedStore store) {
     assertThat(send(store, Bytes.utf8("ref")).duplicate()).isFalse();
-    assertThat(mayLackKeys(store)).isFalse();
   }
 
   private void assertRefusesUndatedIds(EmbeddedStore store) {

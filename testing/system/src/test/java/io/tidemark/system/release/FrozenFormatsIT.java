@@ -128,7 +128,7 @@ class FrozenFormatsIT {
       if (frozen.endsWith("0.1.0")) {
         assertThat(north.write(Freezer.hold()).declined()).isTrue();
         new Shell(folder).ok("tidemark call --dir . sys.finish_upgrade");
-        assertThat(north.write(Freezer.hold().withRequestId("again")).declined()).isFalse();
+        assertThat(north.write(Freezer.hold().withRequestId("again")).declined()).isTrue();
         assertThat(new Shell(folder).ok("tidemark scan --dir . sys.upgrades")).contains("admin");
         assertThat(cluster.process(NODE).log()).content().contains("sys.finish_upgrade");
       }
