@@ -2,10 +2,12 @@ package io.tidemark.replica.tail;
 
 import com.google.common.collect.Range;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.OwnerRule;
@@ -19,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -104,14 +107,18 @@ public final class Viewer {
     }
 
     boolean allows(ReadRule rule, Bytes key) {
-      return rule.allows(caller, key, rights.state);
+      return verdict(() -> rule.allows(caller, key, rights.state));
+    }
+
+    private boolean allowsOwner(OwnerRule rule, String owner) {
+      return verdict(() -> rule.allowsOwner(caller, owner, rights));
     }
 
     BitSet readableAmong(OwnerRule rule, BitSet owners, OwnerNumbers numbers) {
       var readable = new BitSet();
       if (rule.grants() != null) {
         readable.or(allowedAmong(rule, owners, numbers));
-      } else if (rule.allowsOwner(caller, caller.name(), rights)) {
+      } else if (allowsOwner(rule, caller.name())) {
         byte[] own = Bytes.utf8(caller.name()).array();
         readable.set(numbers.numberOf(own, 0, own.length));
       }
@@ -134,7 +141,7 @@ public final class Viewer {
       unknown.or(owners);
       unknown.andNot(known.asked);
       for (int owner = unknown.nextSetBit(0); owner >= 0; owner = unknown.nextSetBit(owner + 1)) {
-        known.allowed.set(owner, rule.allowsOwner(caller, numbers.nameOf(owner), rights));
+        known.allowed.set(owner, allowsOwner(rule, numbers.nameOf(owner)));
         known.asked.set(owner);
         askedAtSeqno = rightsSeqno;
       }
@@ -143,9 +150,21 @@ public final class Viewer {
       }
       var allowedNow = new BitSet();
       owners.stream()
-          .filter(owner -> rule.allowsOwner(caller, numbers.nameOf(owner), rights))
+          .filter(owner -> allowsOwner(rule, numbers.nameOf(owner)))
           .forEach(allowedNow::set);
       return allowedNow;
+    }
+  }
+
+  /** A rule may refuse a row by throwing, which must not end the feed. */
+  private static boolean verdict(BooleanSupplier rule) {
+    try {
+      return rule.getAsBoolean();
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.FORBIDDEN) {
+        throw e;
+      }
+      return false;
     }
   }
 

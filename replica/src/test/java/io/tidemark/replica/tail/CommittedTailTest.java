@@ -11,6 +11,7 @@ import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Index;
@@ -219,6 +220,28 @@ class CommittedTailTest {
         .containsExactly(
             "{\"type\":\"paid\",\"txid\":\"1.1\",\"cursor\":\"1.1.3\",\"key\":\"west/north/3\"}");
     assertThatThrownBy(() -> FeedPosition.parse("1.1.x")).hasMessageContaining("cursor");
+  }
+
+  @Test
+  void aRuleThatRefusesByThrowingHidesOnlyThatRow() {
+    var _ = tail.await(START, WANTED, Set.of());
+    var _ = commit(PAYMENTS, "east/west/1", "north/south/2");
+    List<DecodedSpan> spans = requireNonNull(tail.after(START, WANTED));
+    ReadRule owned =
+        ReadRule.ownedBy(1)
+            .orGranted(
+                (_, _, _) -> {
+                  throw TidemarkException.forbidden("not yours");
+                });
+
+    for (ReadRule rule :
+        List.<ReadRule>of(owned, (who, key, state) -> owned.allows(who, key, state))) {
+      var sight =
+          new Viewer(new Principal("north", Role.MEMBER)).lookAt(spans, grants, log.entries.size());
+      assertThat(sight.rows(spans.getFirst(), PAYMENTS.readableBy(rule), Range.all()))
+          .map(row -> row.key().asUtf8())
+          .containsExactly("north/south/2");
+    }
   }
 
   private FeedPosition commit(Table table, String... keys) {
