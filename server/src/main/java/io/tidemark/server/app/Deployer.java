@@ -48,6 +48,13 @@ public final class Deployer {
 
   private static final long HANDOVER_GAP_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /**
+   * An extractor that reads a file, a property or the clock spoils its index. So a node checks the
+   * indexes when it first leads this long after its start, and then daily.
+   */
+  private static final Duration BEFORE_FIRST_INDEX_CHECK = Duration.ofHours(1);
+
+  private static final Duration BETWEEN_INDEX_CHECKS = Duration.ofDays(1);
   private static final String STORING = "storing";
 
   /** A step can only fall due when one of these changes, as every cause writes a setting. */
@@ -67,6 +74,7 @@ public final class Deployer {
   private final Set<String> inFlight = ConcurrentHashMap.newKeySet();
   private @Nullable Basis idleOn;
   private long nextHandoverNanos;
+  private long nextIndexCheckNanos;
 
   /** {@code onStepDone} is called on any thread, and should bring the next check forward. */
   public Deployer(
@@ -86,6 +94,7 @@ public final class Deployer {
     this.onStepDone = onStepDone;
     this.startNanos = nowNanos;
     this.nextHandoverNanos = nowNanos;
+    this.nextIndexCheckNanos = nowNanos + BEFORE_FIRST_INDEX_CHECK.toNanos();
   }
 
   /** Takes what a peer says that it holds. Any thread. */
@@ -151,6 +160,10 @@ public final class Deployer {
                   isClusterUpgraded.getAsBoolean()));
     }
     due.stream().filter(step -> !running.contains(step.name())).forEach(this::take);
+    if (due.isEmpty() && running.isEmpty() && nowNanos - nextIndexCheckNanos >= 0) {
+      nextIndexCheckNanos = nowNanos + BETWEEN_INDEX_CHECKS.toNanos();
+      take(new DueStep("check again", new Operation.Inline(Upgrades::checkIndexesAgain)));
+    }
     if (due.isEmpty() && running.isEmpty() && nowNanos - nextHandoverNanos >= 0) {
       handOverIfLacking(fresh(voters, nowNanos), nowNanos);
     }

@@ -7,6 +7,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.StoredTable;
@@ -132,6 +133,11 @@ final class Tenures {
 
   static void noteChecked(String application, String version, StoredTransaction tx) {
     tx.put(TABLE, Bytes.utf8(CHECKED + application), Json.write(new Mark(application, version)));
+  }
+
+  static void forgetChecks(Transaction tx) {
+    tx.scan(TABLE, KeyRange.prefix(Bytes.utf8(CHECKED)), Integer.MAX_VALUE)
+        .forEach(mark -> tx.delete(TABLE, mark.key()));
   }
 
   /** False for a version that a release before 0.4.0 activated, whose indexes may be wrong. */

@@ -107,6 +107,11 @@ record UpgradeStep(
       refuse("index " + build.name() + " threw on a row that was written during the upgrade");
       return;
     }
+    if (next().version().equals(now.active())) {
+      LOG.warn(
+          "Index {} does not match its rows, and is built anew. Its extractor must depend on the row alone",
+          build.name());
+    }
     SortedMap<String, String> builds = new TreeMap<>(builds());
     builds.put(build.name(), newBuild(build.entries().index()));
     now.withNext(new Upgrade(next().version(), builds)).store(application, tx);

@@ -85,6 +85,12 @@ public final class Upgrades {
     tx.put(Deployment.TABLE, Deployment.WANTED, Bytes.utf8(version));
   }
 
+  /** Has every application's indexes held against its rows again, and the wrong ones built anew. */
+  public static void checkIndexesAgain(Transaction tx) {
+    Tenures.forgetChecks(tx);
+    Deployment.beginEpoch(tx); // That has the leader look for work.
+  }
+
   /** Whether a request for a version has yet to be taken up. */
   public static boolean isAnyWanted(Reader state) {
     return state.get(Deployment.TABLE, Deployment.WANTED) != null;

@@ -17,6 +17,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.IndexSpace;
@@ -54,6 +55,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -378,6 +380,41 @@ class UpgradesTest {
     assertThat(catalogs.latest().eras("rows"))
         .extracting(TablePast.Era::holder)
         .containsExactly(TablePast.Holder.SAME);
+  }
+
+  private void changeWhatAnExtractorReads() {
+    var groups = new AtomicLong(2);
+    list(version(8, ROWS.withIndex(by(value -> value % groups.get()))));
+    put(1, 3);
+    groups.set(GROUPS);
+  }
+
+  private List<Row> rowsOfGroup(long group) {
+    try (Snapshot head = leader.store.snapshot()) {
+      return head.lookup(
+          catalogs.table("rows"), catalogs.index("rows", "by"), Bytes.ofLong(group), 9);
+    }
+  }
+
+  @Test
+  void theNextCheckMendsTheIndexOfAnImpureExtractor() {
+    changeWhatAnExtractorReads();
+
+    leader.execute(new Operation.Inline(Upgrades::checkIndexesAgain));
+    settle();
+
+    assertThat(rowsOfGroup(3)).hasSize(1);
+    assertThat(rowsOfGroup(1)).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "An impure extractor's index is wrong until its next check",
+      failsWith = "the rows under the new key")
+  void andItIsRightBeforeThatCheckToo() {
+    changeWhatAnExtractorReads();
+
+    assertThat(rowsOfGroup(3)).as("the rows under the new key").hasSize(1);
   }
 
   @Test
