@@ -170,6 +170,17 @@ class ProceduresIT {
   }
 
   @Test
+  void aLargeWriteThatOnlyMetACrashIsResent() throws IOException {
+    Write unlucky = call("unlucky", folder.resolve("crashed").toString());
+
+    assertThat(client.write(unlucky).result(Long.class)).isOne();
+
+    assertThat(dead()).hasSize(1);
+    cluster.start(dead());
+    cluster.nodes().awaitHealthy(cluster.file().names());
+  }
+
+  @Test
   void aCallThatKilledOneNodeIsTriedOnNoOtherAlsoAfterItsRestart() throws IOException {
     Write hog = call("hog", "");
     assertThatThrownBy(() -> client.write(hog)).isInstanceOf(TidemarkException.class);

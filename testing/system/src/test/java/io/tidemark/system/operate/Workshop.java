@@ -6,8 +6,11 @@ import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import java.io.File;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 
 /** An application for tests, with procedures that contend, only read, or take too much memory. */
 public final class Workshop implements Application {
@@ -33,6 +36,7 @@ public final class Workshop implements Application {
         Procedure.query("count", Of.class, Workshop::count),
         Procedure.query("dishonest", Of.class, Workshop::raise),
         new Procedure<>("huge", Of.class, (_, _) -> new long[Integer.MAX_VALUE - 16].length),
+        new Procedure<>("unlucky", Of.class, Workshop::meetACrash),
         new Procedure<>("hog", Of.class, (_, _) -> hog()));
   }
 
@@ -65,5 +69,19 @@ public final class Workshop implements Application {
     }
     Runtime.getRuntime().halt(3);
     return kept.size();
+  }
+
+  /** Makes much garbage. Its node then crashes, unless the folder that the key names exists. */
+  private static Long meetACrash(Transaction tx, Of of) {
+    long bytes = 0;
+    while (bytes < Runtime.getRuntime().maxMemory() / 6) {
+      bytes += Bytes.wrap(new byte[4 << 20]).length();
+      var _ = tx.get(COUNTS, Bytes.utf8(of.key()));
+      LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+    }
+    if (new File(of.key()).mkdir()) {
+      Runtime.getRuntime().halt(3);
+    }
+    return raise(tx, of);
   }
 }
