@@ -49,8 +49,13 @@ public final class PooledWrites {
   /** Ends a file that has each token's writes under that token. It is a source without IDs. */
   private static final String NAMES_TOKENS = "tokens NODE named\n";
 
-  private static final PendingWrites.Keeper IN_MEMORY =
+  private static final PendingWrites.Keeper KEEPS_NOTHING =
       new PendingWrites.Keeper() {
+        @Override
+        public boolean canKeep() {
+          return false;
+        }
+
         @Override
         public PendingWrites.Hold hold(TxId id) {
           return new PendingWrites.Hold(id, CompletableFuture.completedFuture(null), () -> {});
@@ -64,14 +69,12 @@ public final class PooledWrites {
       };
 
   /**
-   * The writes of one connection, for a program that gives its token only with some of its calls.
-   *
-   * @param ofSessions those of sessions without a token, which all its reads are owed
-   * @param ofTokens those with a token, which such sessions are owed too
+   * One connection's writes, for a program that gives its token with those but not with its
+   * session.
    */
-  record Connection(OwnWrites ofSessions, OwnWrites ofTokens) {
+  record Connection(OwnWrites ofTokens) {
     Connection() {
-      this(new OwnWrites(), new OwnWrites());
+      this(new OwnWrites());
     }
   }
 
@@ -221,7 +224,7 @@ public final class PooledWrites {
     Pool pool = pool(identity);
     return new PendingWrites(
         replicaStatus,
-        () -> List.of(connection.ofSessions(), pool.of(source), pool.of(ANY_SOURCE)),
+        () -> List.of(pool.of(source), pool.of(ANY_SOURCE)),
         pool.recalled,
         new Saving(identity, List.of(source, ANY_SOURCE), connection));
   }
@@ -234,15 +237,18 @@ public final class PooledWrites {
     Pool pool = pool(identity);
     return new PendingWrites(
         replicaStatus,
-        () -> List.of(pool.of(TOKEN + token), connection.ofSessions(), pool.of(TOKEN)),
+        () -> List.of(pool.of(TOKEN + token), pool.of(TOKEN)),
         pool.recalled,
         new Saving(identity, List.of(TOKEN + token, ANY_SOURCE), connection));
   }
 
-  /** A session without a token ends with its connection, so nothing of it is kept here. */
+  /**
+   * A session without a token could not be known again after a reconnect, so it is never told
+   * Pending.
+   */
   PendingWrites ofSession(Connection connection) {
-    List<OwnWrites> scopes = List.of(connection.ofSessions(), connection.ofTokens());
-    return new PendingWrites(replicaStatus, () -> scopes, TxId.ZERO, IN_MEMORY);
+    List<OwnWrites> scopes = List.of(connection.ofTokens());
+    return new PendingWrites(replicaStatus, () -> scopes, TxId.ZERO, KEEPS_NOTHING);
   }
 
   private Pool pool(Principal identity) {

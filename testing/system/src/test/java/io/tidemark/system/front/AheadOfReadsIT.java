@@ -2,6 +2,7 @@ package io.tidemark.system.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.Role;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Wait;
@@ -24,7 +25,7 @@ class AheadOfReadsIT {
     // The leader issues IDs only while its lease lasts, which a busy machine can miss.
     do {
       String old = rig.leader();
-      session = rig.grpc(old, rig.admin());
+      session = rig.grpc(old, rig.issue("ahead", Role.ADMIN)).withToken("ahead");
       session.ask(committed);
       rig.cluster.network().partition(List.of(old));
       lost = session.ask(pending);

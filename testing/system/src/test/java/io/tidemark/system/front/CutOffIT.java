@@ -64,7 +64,7 @@ class CutOffIT {
     writer.put("/v1/kv/cut/k", "before").ok();
     bystander.get("/v1/status").ok();
     var unary = rig.grpc(old, admin);
-    var session = rig.grpc(old, admin);
+    var session = rig.grpc(old, admin).withToken("session");
     Request read = Request.newBuilder().setGet(SessionIT.get("cut", "k")).build();
     WriteRequest lost = SessionIT.put("cut", "k", "lost").setWait(Wait.WAIT_PENDING).build();
     unary.stub().get(read.getGet());
@@ -123,8 +123,13 @@ class CutOffIT {
     TxId noticed = Wire.txId(notice.getTrailers().get(Wire.FAILURE_TRAILER).getVersion());
     named.put(Metadata.Key.of(NOTICED, Metadata.ASCII_STRING_MARSHALLER), noticed.toString());
     assertThat(stub.get(read.getGet()).getValues(0).getValue().toStringUtf8()).isEqualTo("before");
-    assertThat(session.ask(read).getFailure().getCode()).isEqualTo("ROLLED_BACK");
-    assertThat(session.ask(read).hasGet()).isTrue();
+    var failure = session.ask(read).getFailure();
+    assertThat(failure.getCode()).isEqualTo("ROLLED_BACK");
+    assertThat(
+            session
+                .ask(ClientMessage.newBuilder().setNoticed(failure.getVersion()).addRequests(read))
+                .hasGet())
+        .isTrue();
     assertThat(majority.get("/v1/kv/cut/k?after=" + pending.text("txid")).code()).isEqualTo(409);
     assertThat(waiting.join().text("status")).isNotEqualTo("Committed");
     assertNoSpanEndsAt(pending.text("txid"), majority, rig.client(old));
@@ -172,6 +177,12 @@ class CutOffIT {
     WriteRequest write = SessionIT.put("nameless", "k", "v").setWait(Wait.WAIT_PENDING).build();
     assertThat(rig.grpc(old, rig.admin()).stub().write(write).getStatus())
         .isEqualTo(Status.STATUS_COMMITTED);
+    assertThat(
+            rig.grpc(old, rig.admin())
+                .ask(Request.newBuilder().setWrite(write).build())
+                .getWrite()
+                .getStatus())
+        .isEqualTo(Status.STATUS_COMMITTED);
     assertThat(writer.put("/v1/kv/nameless/k?wait=pending", "v").text("status"))
         .isEqualTo("Committed");
 
@@ -195,21 +206,17 @@ class CutOffIT {
     rig.untilJudged(take -> judgeTokens(rig, "tokens-" + take));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aProgramThatMixesASessionAndUnaryCallsIsTold(boolean sessionHasToken, Rig rig)
-      throws Exception {
-    rig.untilJudged(
-        take -> judgeMixedCalls(rig, "mixed-" + sessionHasToken + take, sessionHasToken));
+  @Test
+  void aProgramThatMixesASessionAndUnaryCallsIsTold(Rig rig) throws Exception {
+    rig.untilJudged(take -> judgeMixedCalls(rig, "mixed-" + take));
   }
 
-  private static boolean judgeMixedCalls(Rig rig, String name, boolean sessionHasToken)
-      throws Exception {
+  private static boolean judgeMixedCalls(Rig rig, String name) throws Exception {
     String old = rig.leader();
     Credential caller = rig.issue(name, Role.ADMIN);
     List<Grpc> bare = List.of(rig.grpc(old, caller), rig.grpc(old, caller));
     List<Grpc> named = List.of(bare.get(0).withToken("first"), bare.get(1).withToken("second"));
-    List<Grpc> sessions = sessionHasToken ? named : bare;
+    List<Grpc> sessions = List.of(named.get(0), bare.get(1));
     Request read = Request.newBuilder().setGet(SessionIT.get("mixed", "k")).build();
     Request write =
         Request.newBuilder()
@@ -235,14 +242,12 @@ class CutOffIT {
     assertThatThrownBy(() -> named.get(0).stub().get(read.getGet()))
         .hasMessageContaining("ABORTED");
     assertThat(sessions.get(1).ask(read).getFailure().getCode()).isEqualTo("ROLLED_BACK");
-    if (sessionHasToken) {
-      Grpc anew = rig.grpc(old, caller).withToken("first");
-      assertThat(anew.ask(read).getFailure().getVersion()).isEqualTo(lost.getTxid());
-      assertThat(
-              anew.ask(ClientMessage.newBuilder().setNoticed(lost.getTxid()).addRequests(read))
-                  .hasGet())
-          .isTrue();
-    }
+    Grpc anew = rig.grpc(old, caller).withToken("first");
+    assertThat(anew.ask(read).getFailure().getVersion()).isEqualTo(lost.getTxid());
+    assertThat(
+            anew.ask(ClientMessage.newBuilder().setNoticed(lost.getTxid()).addRequests(read))
+                .hasGet())
+        .isTrue();
     return true;
   }
 

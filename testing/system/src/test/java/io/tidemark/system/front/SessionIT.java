@@ -73,7 +73,10 @@ class SessionIT {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void everyPendingWriteHasItsFinalStatusPushedAfterItsReply(boolean onLeader) throws Exception {
-    var session = rig.grpc(onLeader ? rig.leader() : rig.follower(), rig.admin()).session();
+    var session =
+        rig.grpc(onLeader ? rig.leader() : rig.follower(), rig.admin())
+            .withToken("pushed")
+            .session();
     ClientMessage.Builder writes = ClientMessage.newBuilder();
     for (int tag = 0; tag < 500; tag++) {
       var write = put("pushed", "k" + tag, "v").setWait(Wait.WAIT_PENDING);
