@@ -63,7 +63,7 @@ record RequestAge(
     if (upgrade.hasOldIdsAt(snapshot)) {
       RequestSpelling.requireNoPaddedTwin(request.caller(), id, snapshot, code);
     }
-    if (!cancels && frozenFloor(snapshot) > 0 && !isUuid7(id)) {
+    if (upgrade.holdsAt(snapshot) && !cancels && frozenFloor(snapshot) > 0 && !isUuid7(id)) {
       throw new TidemarkException(
           code,
           "release 0.1.0 may have run this request and forgotten its ID. If this is a resend, do not send it again. A new request needs a UUIDv7 until an admin has called "
