@@ -29,7 +29,7 @@ upgrade, and 0.2.0 has no procedure by which to declare beforehand.
 **Padded IDs** are found by a walk over the old keys, which tries one more blank only while some key begins that way. An earlier try was
 [dropped](bugs/trimmed-resend-of-a-padded-id.md) because its reads would have lasted for good. They ended with the declaration in 0.3.0, and [last again](bugs/earlier-spelling-pays-twice.md) since 0.4.0.
 
-**Holds** get the decline `hold_exists`, as any name does that may still be in use. That ends by itself with the first generation of remembered keys, since no name is promised for longer.
+**Holds** get the decline `hold_exists`, as any name does that may still be in use. That ends by itself with the first generation of remembered keys, since no name is promised for longer. Since 0.4.0 the declaration [does not end it sooner](bugs/declaration-lets-old-requests-run.md).
 
 **Cost.** Every other cluster pays one comparison for each new request ID and hold, and one look at an empty key range in each term. An unfinished one pays about six seeks for each new ID. These are counts from the code; nothing was timed.
 

@@ -50,4 +50,4 @@ The rules above left [three ways to miss a notice](bugs/notice-goes-astray.md), 
 | The reply with the notice is lost | The notice stays until `Tidemark-Noticed` names it | Counting a next request on the same connection as the answer. A retry and a deliberate second read are the same bytes, and a proxy keeps its connection when the caller's breaks |
 
 An acknowledgement counts only for an ID that is already lost, so a program can send its last one for ever. Tokens that never come back keep their room, which costs others time and no answer.
-A session without a token keeps the old rule, since its replies are lost only with the connection that defines its client.
+A session without a token first kept the old rule, and so [lost its notice at a reconnect](bugs/reconnect-loses-a-sessions-notice.md). It now follows the same one.

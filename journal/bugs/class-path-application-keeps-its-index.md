@@ -33,4 +33,4 @@ Its advice to list the jar was wrong too, since a version that declares a table 
 - Versions for a test's class path, which `LocalCluster` gives to its nodes. Another loader would cut test classes off from the package-private classes that they use.
   There the fingerprint stays, and now covers the whole class path (`JarLibraryTest.aChangedJarOnTheClassPathStopsTheStartIfItHasAnIndex`).
 
-**What remains.** An extractor that reads a file, a system property or a mutable static field breaks its contract, and nothing notices when that changes.
+**What remains.** An extractor that reads a file, a system property or a mutable static field breaks its contract, and only [a periodic check](impure-extractor-spoils-its-index.md) notices when that changes.
