@@ -70,7 +70,8 @@ final class ChangePages implements FeedPages<FeedPage> {
             .map(Table::name)
             .filter(name -> !prefix.isEmpty() && name.startsWith(prefix))
             .toList();
-    if (!access.catalog().latest().isReserved(table)
+    if (!siblings.isEmpty()
+        && !siblings.contains(table)
         && !access.catalog().latest().isRetired(table)
         && access.scan(access.catalog().table(table), KeyRange.ALL, 1).isEmpty()) {
       throw new TidemarkException(
