@@ -483,7 +483,7 @@ final class TransactionContext implements StoredTransaction {
     StackRoom.READ.require();
     try {
       // Once the first generation has ended, all that 0.1.0 did is older than the retention.
-      return attempt.preparer.upgrade().holdsAt(snapshot) && generation() == 0;
+      return attempt.preparer.upgrade().hasRunFirstRelease(snapshot) && generation() == 0;
     } catch (RuntimeException e) {
       throw failed(e);
     }
