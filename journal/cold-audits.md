@@ -83,6 +83,29 @@ Pacing makes a lone page take up to 65 ms on a busy cluster, and a fast auditor 
 So short audits are slower: scanning the books of 200,000 accounts beside 4,000 writes a second gave 361,000 keys a second, against 498,000 unpaced, and 771,000 against 1,275,000 from a near node. That is one pair of runs of three nodes, side by side on shared cores.
 Pacing applies to sessions, and not to HTTPS, unary calls or backups.
 
+## Pins that are many minutes old
+
+The runs above had young pins, unlike the case that failed on 0.2.0. This one, at `04e152d9`, had old ones:
+
+`bench audit --cold --voters 3 --accounts 1500000 --banks 20 --connections 60 --node-heap-mb 384 --node-memory-mb 128 --rate 400 --rewrites 20 --warm-up 10 --seconds 720 --auditors 8 --audit-mb 6 --check-rows 10 --no-digest --seed 5001`
+
+The nodes used G1, with the options that the launcher gives a small machine. The records came to 1,906 MB, which is 15 times `budget.memory`, five times the heap, and 3.7 times both together. Nodes and driver shared two cores.
+
+| Auditors | Age of their pins | Result |
+| --- | --- | --- |
+| Eight that paged through whole records | 2 to 6 min at first, and 14 to 18 min at the end | None failed, and none was over 1 s behind. Each node gave the 6 MB/s that were asked, and read about 5 MB/s from its disk |
+| Three more, one on each node, that summed all books at one version | Over 15 min, which is past `history_retention` | Each read 1,505,479 rows. The books balanced, and every balance equalled that of a reading 13 min earlier |
+
+**No auditor got `TOO_OLD` or a wrong sum,** and the run found no violation in 434,664 commits. The largest node's resident memory stayed between 990 and 1,031 MB during the audits.
+
+**Its limits.** It is one run, at a hundredth of the usual rate of writes and an eighth of the auditors' usual pace. History reached 130 MB, far from `history_disk`.
+There was no real memory limit, since `systemd-run` does not work on this machine. The files of large values were dropped from the page cache after each 317 MB read, and keys and small rows stayed cached.
+
+Two things went wrong on the way, and neither was traced:
+
+- For the first minutes, before the eight began, everything ran on one full core. The leader changed twice, and one of the three sums timed out. Its pin lasted, and gave the right sum later.
+- A first try had heaps of 256 MiB under ZGC, which the launcher would not choose for so small a machine. Both followers ran out of heap while the accounts were loaded, and stopped.
+
 ## What was not done
 
 **The kernel's read-ahead multiplies the disk's work when records are scattered.** A scan is sequential within each of hundreds of files of values.

@@ -127,3 +127,53 @@ Seven nodes ran `bench contended --accounts 50000 --seconds 14 --check-rows 5 --
 
 Seeds 8800 to 8809 ran at `65fad7bb` with 22 s of warm-up, and **all ten fell behind,** with an excess p99 of 6 to 83 s. The host withheld at least several cores throughout.
 Six ran at `b5bbc1a7` on a calm host, with 45 s of warm-up. Seeds 8802 and 8811 to 8815 had 63, **437**, 59, 69, 228 and 42 ms. Host and warm-up both changed, so neither alone is shown to be the cause.
+
+## Past capacity, on two cores
+
+Had seeds 8800 to 8809 collapsed, or were they only offered more than the cores could do? **The runs show saturation, and no collapse that feeds itself.** They also left two elections and some dips unexplained, so the known issue stays. Nothing in the product was changed.
+
+**Method.** At `04e152d9`, three voters shared two cores, and the driver with its link emulator had a third. The traffic and links were those of `bench contended`, with 20,000 accounts, 30 banks, heaps of 1.5 GiB and a `budget.memory` of 512 MiB.
+A throwaway scenario warmed the nodes for at least a minute, and raised the rate by half every 5 s until under 85% of it was committed. The best step counts as the capacity.
+It then offered twice the capacity for 8 s, and four times for 6 s, each followed by a quarter of it. Waits count as normal from the first 4 s whose writes have a p99 under 500 ms. The usual p99 is about 250 ms.
+
+Each row is a single run. Other work used the same cores, and one seed's capacity differed by over a quarter between two runs. No run that finished found a violation.
+
+| Seed | Capacity, commits a second | At twice that: during; in the next 4 s | Normal after, s | At four times: during; in the next 4 s | Normal after, s |
+| --- | --- | --- | --- | --- | --- |
+| 8800 | 5,976 | 5,042; 6,828 | 12 | 5,967; 5,016 | 20 |
+| 8801 | 6,031 | 7,866; 6,714 | 8 | 7,045; 9,391 | 20 |
+| 8802 | 7,424 | 8,435; 11,085 | 8 | 8,706; 10,399 | 16 |
+| 8803 | 4,769 | 4,528; 7,074 | 8 | 4,646; 4,568 | Spoiled |
+| 8804 | 7,009 | 6,964; 7,474 | Over 12 | 5,044; 9,874 | 20 |
+| 8805 | 4,676 | 7,110; 5,463 | 4 | 5,095; 8,020 | 12 |
+| 8806 | 5,486 | 7,507; 7,139 | 4 | 4,527; 4,319 | 24 |
+| 8807 | 3,928 | 5,376; 4,634 | 8 | 3,838; 5,110 | Spoiled |
+| 8808 | 5,048 | 6,637; 6,591 | 8 | Stopped | |
+| 8809 | 4,690 | 4,797; 6,006 | 8 | 4,039; 6,800 | 20 |
+
+Near the end the machine ran short of memory, at a load average of 700. Separate clusters and their drivers stood still together, twice for over 10 s, and then held elections. That spoiled two runs, and I stopped the last.
+
+- **The slowdown ends with its backlog.** A queue that is served at exactly the capacity would need 11 and 24 s to drain, and the runs took about that or less.
+- **Commits stay near the capacity:** 84 to 152% of it at twice the load, and 72 to 117% at four times. The three lowest at four times were not traced, and these runs cannot tell them from noise. The driver was then up to 7 s late, so the nodes saw less than was due.
+- **Replication was not starved.** At twice and four times the load, no gap between commits passed 400 ms, apart from those stalls. The p99 of the leader's `commit` stage rose from about 90 ms to at most 610.
+- **No term changed at twice or four times the load,** again apart from those stalls. **But seed 8801 had two elections in its last step,** at 1.5 times its capacity, with a gap of 2.2 s.
+  A cluster on other cores lost its leader within the same two seconds, before its load had begun. That points to the machine, but does not prove it.
+
+**A driver that shares the nodes' cores makes saturation look like a collapse.** With all on two cores, seeds 8800, 8801 and 8803 committed 61, 78 and 89% of their capacity at four times the load, with no election.
+For seed 8800 the driver's time for each commit rose from 41 to 75 µs, since it makes and holds every write that is due. The leader's rose from 95 to 129 µs, about half of that in the collector. The ten runs that first fell behind shared a machine with their driver too.
+
+**Nodes that have just started have far less capacity.** These runs offered seed 8802 with no warm-up.
+
+| Offered, a second | Commits in the first 30 s |
+| --- | --- |
+| 1,500 | 38,200 |
+| 6,000 | 33,500; and 41,300 in a second run, whose leader handed over because its processor was slow |
+| 6,000, with the optimising compiler at normal priority | 55,600 |
+| 15,000 for 12 s, with 180 banks, and the driver on the nodes' cores | 8,200. The backlog was gone after about 115 s, with no election |
+
+I guessed that a storm keeps nodes cold, by starving a compiler that runs at nice 7. But that compiler got 11 to 14 s of processor time at either rate.
+At normal priority it got 23 s. That run then committed less than the others in its next 20 s, and its repeat was spoiled, so the priority stays.
+
+`bench hot-keys --calls 450`, with nodes and driver on two cores, committed 1,586 contending calls a second with 450 in flight, and 1,732 with 45,000. Other keys' p99 wait was 150 and 133 ms, and there was no election.
+
+**Not run:** seven voters, storms of minutes, and cores that nothing else uses. There is no test of the known issue, because no failure was found that repeats.
