@@ -2,6 +2,7 @@ package io.tidemark.server.app;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
@@ -62,6 +63,17 @@ final class ApplicationLoader extends URLClassLoader {
                         .noneMatch(jar -> url.toString().startsWith(jar.resourcePrefix())));
     return Collections.enumeration(
         Stream.concat(holdersOf(name).map(jar -> jar.resource(name)), elsewhere).toList());
+  }
+
+  /** The superclass would also open the jar's file, and take an error of that for no resource. */
+  @Override
+  public @Nullable InputStream getResourceAsStream(String name) {
+    URL found = getResource(name);
+    try {
+      return found == null ? null : found.openStream();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Stream<JarInMemory> holdersOf(String name) {

@@ -101,7 +101,6 @@ final class JarInMemory {
   private final class Connection extends JarURLConnection {
     Connection(URL resource) throws IOException {
       super(resource);
-      useCaches = false; // Or a class loader would open the file, to close it later.
     }
 
     @Override

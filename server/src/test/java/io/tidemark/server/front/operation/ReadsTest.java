@@ -151,6 +151,16 @@ class ReadsTest {
     assertThat(ask(NORTH, "ask", found, ACTIVATION, BEFORE)).contains("told");
   }
 
+  @Test
+  void anEarlierVersionsQueryShowsNoRowThatTheRuleHasSinceHidden() {
+    Procedure<?> read = Procedure.query("read", None.class, (tx, _) -> tx.get(OWN, BUSY) == null);
+    var narrowed = new Upgrade(catalog(OPEN, read), catalog(OWN, read));
+    var unchanged = new Upgrade(catalog(OWN, read), catalog(OWN, read));
+
+    assertFails(ErrorCode.FORBIDDEN, () -> ask(NORTH, "read", narrowed, BEFORE, ACTIVATION));
+    assertThat(ask(NORTH, "read", unchanged, BEFORE, ACTIVATION)).isEqualTo("true");
+  }
+
   private static void assertFails(ErrorCode code, Executable query) {
     assertThatThrownBy(query::execute)
         .isInstanceOfSatisfying(TidemarkException.class, e -> assertThat(e.code()).isEqualTo(code));
