@@ -64,9 +64,10 @@ The cost to a cluster's throughput was not measured.
 
 **A fork within one term, once the log there is trimmed.** It now takes a majority that is resumed together with its memory, since a leader that is resumed alone [notices](bugs/resumed-snapshot-votes.md) or steps down.
 Take two histories that differ only in one trimmed entry, whose rows have since been overwritten. A head of that entry is true in one and false in the other. The later running hashes differ, but cannot be checked against the head without the entries between.
-So a node needs something for every entry that any node may have signed, for ever. That is possible, at about 1.4 GB a day for 2,000 entries a second, but then no disk stays flat. It was not built.
+So a complete cure needs something for every entry that any node may have signed, for ever. That is possible, at about 1.4 GB a day for 2,000 entries a second, but then no disk stays flat. It was not built.
+Two partial cures are left to try. A node could keep one running hash each second, at 1.4 MB a day, if each head carried the last such mark. And the trimmed entry could be read from the archive, if there is one.
 
-The other way out is to pass no such head, which was tried at @C. `ReissuedIdsTest.aForkWithinATermIsSeenThoughTheLogIsTrimmed`, the known issue, then passed, and 10 of 40 sound seeds told a client of a loss that had not happened.
+The other way out is to pass no such head, which was tried at 5faa5be8. `ReissuedIdsTest.aForkWithinATermIsSeenThoughTheLogIsTrimmed`, the known issue, then passed, and 10 of 40 sound seeds told a client of a loss that had not happened.
 
 **The last 100 ms.** A true unsigned head of a lost commit has the same bytes as one that a bank has made up, so it cannot stop the cluster. Its own client does notice the loss, and one that needs more awaits `signedHeadAsync`.
 A keyed hash on each head would tell the two apart for the node that made it. That changes every client's heads, and has not been tried.

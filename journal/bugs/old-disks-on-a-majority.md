@@ -33,5 +33,5 @@ would tell a copy too, but some file systems renumber at a mount, and a recursiv
 
 ## Looked at again for 0.4.0
 
-`ReissuedIdsTest.aClusterOnOldImagesWaitsThoughNobodyShowsAHead` is the known issue. Waiting for word from outside was [tried](outvoted-founders-go-on-alone.md) at @B, and kept a cluster down after a plain power cut, as the argument above says that it must.
+`ReissuedIdsTest.aClusterOnOldImagesWaitsThoughNobodyShowsAHead` is the known issue. Waiting for word from outside was [tried](outvoted-founders-go-on-alone.md) at ba5abbb8, and kept a cluster down after a plain power cut, as the argument above says that it must.
 Such a cluster does [no longer issue the lost IDs again](../dated-terms.md).

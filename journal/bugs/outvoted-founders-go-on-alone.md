@@ -45,5 +45,5 @@ After a growth from one to three, or from three to seven, those are a minority.
 In a second run the cluster never grew, and lost power when the images were made. Every byte and every message of the founders is the same in both runs, and the outage can last as long, so the clocks are too.
 They must serve in the second, so they do in the first. Nothing that the cluster writes while it grows can help, as the images are older.
 
-**Failed try,** at @B. After a reboot, no node stood until a client had shown it a signed head or it had read the archive. `OutvotedFoundersTest.andIfNothingNamesANewcomer`, the known issue, then passed.
+**Failed try,** at ba5abbb8. After a reboot, no node stood until a client had shown it a signed head or it had read the archive. `OutvotedFoundersTest.andIfNothingNamesANewcomer`, the known issue, then passed.
 But a cluster with no archive stayed down after a power cut, so `RejoinTest.powerLostEverywhereUnderLoadLosesNoCommit` failed. An old head would also have opened the way.

@@ -41,7 +41,7 @@ For the second, `RestoredHeadsIT` forks a real node and restores it once for eac
 
 The disks are the same from the start on, and so is every later backup and archive. A restore is a function of those, so it gives one answer for both. The cluster itself already called 1.11 Invalid in both, and the restore only keeps that status.
 
-**Failed try,** at @D. A restored cluster said `LOST` for the IDs just before a term that had skipped others, as [one after a start](../dated-terms.md) does. Writes that a plain change of leader had undone mostly stayed Invalid.
+**Failed try,** at cbf48854. A restored cluster said `LOST` for the IDs just before a term that had skipped others, as [one after a start](../dated-terms.md) does. Writes that a plain change of leader had undone mostly stayed Invalid.
 `LostIdsTest.soIsACommitOfAForkThatNobodyHadNoticed`, the known issue, then passed. Its twin failed, and so did 17 of the 100 seeds of `RestoreTest`, in which a write that ordinary faults had undone "may have been Committed".
 That breaks a guarantee after a power cut, to soften an answer after a majority has lost data unnoticed, so it was taken out.
 

@@ -66,24 +66,27 @@ over 1 s and 2.5% on its own. Unless a majority's clocks have kept step with its
 A peer that has rebooted since has a new clock. But it was confirmed after the snapshot, and heard then what c held. The witness now keeps that too. The disk need not, because a peer that has lost its witness needs a leader or all voters anyway.
 
 **Tests.** `LostTimeTest`. Without the fix, five of its cases committed something else in the write's place, and two more failed. Four others show that a pause of the process, a step of a wall clock, drift, and one peer's leaping clock cost nothing.
-No virtual machine was snapshotted.
+On three real nodes, copies of the files and a time namespace stood in for the snapshot. Release 0.3.0 called the write Invalid, and this one waited for its holder. No virtual machine was snapshotted.
 
 **Cost.** A machine that is suspended for over a second, with its clock stopped, costs what a reboot does. If a member is gone and that machine is needed for the majority, the cluster waits. Votes have 9 more bytes, and the witness 32 for each of up to ten other voters.
 
-## What stays open, and why no fix is possible
+## What stays open
 
 Some hypervisors move the guest's clock on by the time for which the snapshot lay. Cloud Hypervisor's pull request 8256 makes it do so. Take such a clock, and a snapshot of c at time t, when b has just been cut off.
 
 | | Run 1 | Run 2 |
 | --- | --- | --- |
-| From t to u | a and c commit a write | c's process is paused, or is down |
-| At u | a dies for good, and c returns to the snapshot | a dies for good, and c's process goes on |
+| From t to u | a and c commit a write | c's machine is paused |
+| At u | a dies for good, and c returns to the snapshot | a dies for good, and c goes on |
 | b and c must | Wait | Elect, as one node of three has failed |
 
 At u, c has the memory, disk and witness of t in both runs, and both of its clocks show u. b has received nothing since t in either, and its connections to c are equally dead. So whatever they do in run 2, they do in run 1.
-Only the hypervisor knows the difference, and the table above says why a service cannot ask it.
+Only the hypervisor knows the difference, and the table above says why a service cannot ask it. So any fix makes a pause of the whole machine cost what a reboot does.
 
 The same holds for a frozen clock if the lost time is within the margin, or if b has never heard from this boot of c, nor of what it held.
 
-**Failed try,** at @A. Every gap of a second in a node's steps, or since its witness's last reading, counted as a reboot. `ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach`, which is run 1 and the known issue, then passed.
-`LostTimeTest.aPauseOfTheProcessCausesNoDoubt` and `MovedMemberTest.butIfItWasNeverSetBackTheyMustElect`, which are run 2, found no leader.
+**Failed try,** at 89a6f645. Every gap of a second in a node's steps, or since its witness's last reading, counted as a reboot. `ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach`, which is run 1 and the known issue, then passed.
+`LostTimeTest.aPauseOfTheProcessCausesNoDoubt` and `MovedMemberTest.butIfItWasNeverSetBackTheyMustElect`, in which only the process was away, found no leader.
+
+**Left to try.** While only the process is paused or down, the rest of its machine runs. A model that checked this page pointed that out. A second process that stamps the witness folder would show it, but that one also stands still
+when the node's container is paused, and ends with its service. The kernel's count of interrupts runs on in all those cases, but a busy machine takes as many in a moment as an idle one in minutes, so it would show only an old snapshot.

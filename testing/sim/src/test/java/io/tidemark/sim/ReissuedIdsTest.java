@@ -13,8 +13,9 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.Logbook;
-import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * All machines go back to old images. Until the upgrade from 0.3.0 is finished, they hold the same
+ * All machines go back to old images. If their wall clocks give no later term, they hold the same
  * election again, and issue the same IDs.
  */
 class ReissuedIdsTest {
@@ -174,18 +175,15 @@ class ReissuedIdsTest {
   }
 
   private static Scenario reissuing(int voters, int keptBytes) {
-    return withLogOf(voters, keptBytes, Membership.HEADS_PROTOCOL);
-  }
-
-  private static Scenario withLogOf(int voters, int keptBytes) {
-    return withLogOf(voters, keptBytes, Membership.NEWEST_PROTOCOL);
+    Scenario s = withLogOf(voters, keptBytes);
+    Duration before1970 = Duration.between(Node.EPOCH, Instant.EPOCH).minusDays(1);
+    s.cluster.machines().forEach(machine -> machine.setWallClockError(before1970));
+    return s;
   }
 
   /** The log keeps nothing in memory that it need not. */
-  private static Scenario withLogOf(int voters, int keptBytes, int protocol) {
-    var s =
-        new Scenario(
-            Profile.reference(voters).withLog(new LogOptions(500, 0, keptBytes)), 1, protocol);
+  private static Scenario withLogOf(int voters, int keptBytes) {
+    var s = new Scenario(Profile.reference(voters).withLog(new LogOptions(500, 0, keptBytes)), 1);
     s.allowForks();
     return s;
   }

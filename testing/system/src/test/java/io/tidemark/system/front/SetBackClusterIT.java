@@ -113,6 +113,11 @@ class SetBackClusterIT {
     try {
       Shell.Result status = shell.run("tidemark status --dir c");
       assertThat(status.output()).doesNotContain("Missing");
+      if (status.exitCode() != 0) {
+        assertThat(status.output())
+            .containsPattern(
+                "waiting for (an election|a majority to hold its first|its successor)");
+      }
       return status.exitCode() == 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
