@@ -21,7 +21,8 @@ Recoveries count 100 terms a second and restores 1,000, so each still passes all
 The size of a jump no longer shows a recovery. So a recovery's term goes into the vote file, and travels with every message, until a commit follows it.
 It decides only whether the next leader writes a break. Restoring the recovery's right to give up floors from the disk would have let a restarted member of the losing side vote.
 
-`DatedTermsTest` has the stories. Those of `ReissuedIdsTest` that need an ID twice now run with wall clocks that give no date.
+`DatedTermsTest` has the stories. Those of `ReissuedIdsTest` that need an ID twice first start once with fast clocks, as do two other stories that need a certain term.
+The disaster seeds now seldom issue an ID twice: the planted bug that compares heads by ID took 616 of them, so a story catches it instead.
 
 ## What it costs
 

@@ -14,8 +14,6 @@ import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.TermHistory;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -176,8 +174,7 @@ class ReissuedIdsTest {
 
   private static Scenario reissuing(int voters, int keptBytes) {
     Scenario s = withLogOf(voters, keptBytes);
-    Duration before1970 = Duration.between(Node.EPOCH, Instant.EPOCH).minusDays(1);
-    s.cluster.machines().forEach(machine -> machine.setWallClockError(before1970));
+    s.outrunTheDate();
     return s;
   }
 

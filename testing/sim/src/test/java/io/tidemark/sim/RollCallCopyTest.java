@@ -44,6 +44,7 @@ class RollCallCopyTest {
   @Test
   void theOtherSideOfAForkIsAnsweredThoughItsLastIdFallsInsideAnEntryHere() {
     var s = new Scenario(3);
+    s.outrunTheDate();
     List<Machine> all = s.cluster.machines();
     Machine holder = s.leader();
     List<Machine> pair = s.allBut(holder);

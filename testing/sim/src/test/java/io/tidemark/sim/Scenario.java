@@ -103,6 +103,21 @@ final class Scenario {
     return leader().running().replicaStatus().term();
   }
 
+  /** Restarts all with fast clocks, so that each election of the next minute adds just one term. */
+  void outrunTheDate() {
+    Machine leader = leader();
+    List<Machine> all = cluster.machines();
+    all.forEach(Machine::kill);
+    all.forEach(machine -> machine.setWallClockError(Duration.ofMinutes(2)));
+    cluster.heal(all);
+    leader();
+    all.forEach(machine -> machine.setWallClockError(Duration.ZERO));
+    run(ofSeconds(1));
+    var _ = leader().running().service().transferLeadership(leader.name());
+    leaderAmong(List.of(leader));
+    run(ofSeconds(1));
+  }
+
   /** Writes, and waits only for the ID. */
   Attempt write(Machine leader) {
     return write(leader, clients.newMove());

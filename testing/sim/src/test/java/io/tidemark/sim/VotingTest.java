@@ -53,6 +53,7 @@ class VotingTest {
 
   @Test
   void aVoterWhoseDiskHasForgottenItsVoteGivesNoSecondOneInThatTerm() {
+    s.outrunTheDate();
     // Both a and b stand once. Their requests are held back, and the votes of c are lost.
     var requests = new HashMap<Machine, VoteRequest>();
     var votedFor = new ArrayList<Machine>();
