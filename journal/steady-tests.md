@@ -123,3 +123,8 @@ A first try let it wait for the archive. An independent reviewer (a model) rejec
 
 `BadFilesIT.largeValuesOutliveABadWriteOfACompaction` failed twice for other reasons than its mark stated. Once the node never reported the bad write, which was not traced. Any failure after that write now counts as the bug.
 The other time no compaction wrote a file of values within two minutes, and the test now reports that the bug did not show. A test on the engine itself could force that compaction, and should replace it.
+
+## A status during a hand-over
+
+`SetBackClusterIT` failed once at its last `status`, on an overloaded machine. The write was back, and the output showed a leader of the next term that was waiting for its first commit, about ten seconds after the holder's election.
+The test now repeats that command while the output shows a change of leader. Any other failure, or a missing commit in any of the outputs, still fails it.

@@ -20,3 +20,4 @@ Kind: wrong answer. State: fixed.
 by one term a second as it catches up. It is at most a day's seconds, and so delays a later restore by at most 87 s for each node. `RestorationTest.recoveriesDifferThoughTheClockWasSetBackSinceTheRestore` failed without that.
 
 **What is left.** If the clock is set back between two recoveries that know nothing of each other, or passes a whole number of days behind, the later one has the lower term. They then share IDs only if their terms meet by chance.
+No rule can order them: the second has the disks and the date of a first recovery that ran at that earlier time. `RestorationTest.andAreInOrderThoughItWasSetBackBetweenThem` is the known issue.
