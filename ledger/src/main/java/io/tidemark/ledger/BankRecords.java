@@ -73,7 +73,7 @@ final class BankRecords implements EntrySource {
     /** It goes by the key alone, since this version may lack the other bank. */
     RecordOwner ownerIn(String bank) {
       List<String> named =
-          Stream.of(0, 1).flatMap(i -> Stream.ofNullable(Keys.segment(owner, i))).toList();
+          Stream.of(owner.asUtf8().split("/", -1)).filter(name -> !name.isEmpty()).toList();
       return RecordOwner.allOf(bank, named).stream()
           .filter(each -> each.table().name().equals(table) && each.key().equals(owner))
           .findAny()
