@@ -29,6 +29,10 @@ record Folders(Path data) {
     return root().resolve("mosaic");
   }
 
+  Path rewound() {
+    return root().resolve("rewound");
+  }
+
   static void deleteTree(Path folder) {
 
     try {

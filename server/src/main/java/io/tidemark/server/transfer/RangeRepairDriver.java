@@ -8,6 +8,7 @@ import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.rocks.RewoundState;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.history.RangeRepair;
@@ -64,6 +65,7 @@ final class RangeRepairDriver {
     this.neighbours = neighbours;
     this.own = own;
     this.log = log;
+    Folders.deleteTree(folders.rewound());
     Folders.deleteTree(folders.mosaic());
   }
 
@@ -89,20 +91,41 @@ final class RangeRepairDriver {
       if (peers.stream().anyMatch(canBeCopied)) {
         return Finding.SOUND_PEER;
       }
-      boolean isWorthATry =
-          System.nanoTime() - restUntilNanos >= 0
-              && peers.stream().anyMatch(peer -> !peer.isSound());
-      return isWorthATry && assemble(peers, installer) ? Finding.PUT_TOGETHER : Finding.NO_HELP;
+      long startNanos = System.nanoTime();
+      if (startNanos - restUntilNanos < 0) {
+        return Finding.NO_HELP;
+      }
+      if ((peers.stream().anyMatch(peer -> !peer.isSound()) && assemble(own, peers, installer))
+          || assembleWithTheLog(peers, installer)) {
+        return Finding.PUT_TOGETHER;
+      }
+      restUntilNanos = System.nanoTime() + REST_FACTOR * (System.nanoTime() - startNanos);
+      return Finding.NO_HELP;
     } finally {
       logNeededAfter = Long.MAX_VALUE;
     }
   }
 
-  private boolean assemble(List<PeerDamagedState> peers, Transfers.Installer installer)
+  /** Takes the writes of this node's recent tables that are damaged from its log. */
+  private boolean assembleWithTheLog(List<PeerDamagedState> peers, Transfers.Installer installer)
+      throws InterruptedException {
+    try (RewoundState rewound =
+        RewoundState.of(folders.state(), folders.rewound(), log.base().seqno()).orElse(null)) {
+      return rewound != null && assemble(rewound, peers, installer);
+    } catch (IOException | EngineException e) {
+      LOG.info("The log cannot stand in for this node's damaged tables: {}", e.getMessage());
+      return false;
+    } finally {
+      Folders.deleteTree(folders.rewound());
+    }
+  }
+
+  private boolean assemble(
+      DamagedState local, List<PeerDamagedState> peers, Transfers.Installer installer)
       throws InterruptedException {
     List<DamagedState> sources = new ArrayList<>();
     List<TxId> starts = new ArrayList<>();
-    for (DamagedState source : Stream.concat(Stream.of(own), peers.stream()).toList()) {
+    for (DamagedState source : Stream.concat(Stream.of(local), peers.stream()).toList()) {
       try {
         DamagedState.Reach reach = source.reach();
         if (reach.least().seqno() >= log.base().seqno()) {
@@ -114,7 +137,6 @@ final class RangeRepairDriver {
         LOG.info("A damaged state is of no use here: {}", e.getMessage());
       }
     }
-    long startNanos = System.nanoTime();
     try {
       TxId base =
           starts.stream()
@@ -124,7 +146,6 @@ final class RangeRepairDriver {
       return true;
     } catch (IOException | ExecutionException | RuntimeException e) {
       LOG.error("The damaged states cannot be put together here: {}", e.getMessage());
-      restUntilNanos = System.nanoTime() + REST_FACTOR * (System.nanoTime() - startNanos);
       return false;
     } finally {
       Folders.deleteTree(folders.mosaic());

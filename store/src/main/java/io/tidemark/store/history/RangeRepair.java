@@ -10,10 +10,13 @@ import io.tidemark.store.engine.DamagedState.Page;
 import io.tidemark.store.engine.DamagedState.Wanted;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.files.SoundTables;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Puts one sound state together from several that are damaged in different places.
@@ -22,6 +25,9 @@ import java.util.List;
  * rows that were written by then are taken: they are as they were at {@code base}. Any other key of
  * that version has been overwritten or deleted since, and the log's values are absolute. So
  * replaying the log as far as any source has come gives exactly the state there. It has no history.
+ *
+ * <p>A source may lack writes after {@code base}, and then show an outdated row for their keys. The
+ * replay writes each of those keys again.
  */
 public final class RangeRepair {
   /** The committed log. */
@@ -74,13 +80,17 @@ public final class RangeRepair {
       try {
         page = read(rest);
       } catch (EngineException e) {
-        // The record's files divide it by time, and each replica's at other points.
-        if (Family.ofKey(from.array()) != Family.RECORD || all.through() - all.after() == 1) {
+        // Rows that are written once can be divided by time, which each replica does at other
+        // points.
+        if (!SoundTables.canRead(Column.ofKey(from.array()))) {
           throw e;
         }
-        long middle = all.after() + (all.through() - all.after()) / 2;
-        copy(new Wanted(from, all.after(), middle));
-        copy(new Wanted(from, middle, all.through()));
+        for (long after = all.after(); after < all.through(); ) {
+          Wanted part =
+              longestReadable(new Wanted(from, after, all.through())).orElseThrow(() -> e);
+          copy(part);
+          after = part.through();
+        }
         return;
       }
       engine.load(page.rows());
@@ -88,6 +98,24 @@ public final class RangeRepair {
       requestFloorMillis = Math.max(requestFloorMillis, page.requestFloorMillis());
       from = page.next();
     }
+  }
+
+  /** As many of the first versions as some source has a page for. */
+  private Optional<Wanted> longestReadable(Wanted all) throws InterruptedException {
+    Wanted found = null;
+    long readable = all.after();
+    long unreadable = all.through() + 1;
+    for (long through = all.through(); through > readable; through = (readable + unreadable) / 2) {
+      var part = new Wanted(all.from(), all.after(), through);
+      try {
+        var _ = read(part);
+        found = part;
+        readable = through;
+      } catch (EngineException _) {
+        unreadable = through;
+      }
+    }
+    return Optional.ofNullable(found);
   }
 
   private Page read(Wanted wanted) throws InterruptedException {
@@ -124,6 +152,7 @@ public final class RangeRepair {
 
   private void replay(Log log) throws IOException, InterruptedException {
     engine.raiseRequestFloor(requestFloorMillis);
+    engine.keepEveryDelete();
     engine.finishLoad(base);
     while (engine.position().seqno() < goal.seqno()) {
       engine.apply(log.after(engine.position().seqno(), goal));

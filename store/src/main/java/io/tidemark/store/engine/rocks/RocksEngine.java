@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,7 +43,7 @@ public final class RocksEngine implements Engine {
   private final EngineOptions options;
   private final InstantSource clock;
   private final LongSupplier freeBytes;
-  private final Set<Shortcut> shortcuts;
+  private Set<Shortcut> shortcuts;
   private volatile LongSupplier oldestPinned = () -> Long.MAX_VALUE;
   private volatile Consumer<TxId> beforeFlush = _ -> {};
   private final PinnedStates pinnedStates;
@@ -211,6 +212,13 @@ public final class RocksEngine implements Engine {
     requireOpen();
     Check.that(position().equals(TxId.ZERO), "only an empty engine is loaded");
     state.load(rows);
+  }
+
+  /**
+   * Call it before {@link #finishLoad}, if loaded rows may be ones that the log takes for absent.
+   */
+  public synchronized void keepEveryDelete() {
+    shortcuts = EnumSet.complementOf(EnumSet.of(Shortcut.FLEETING_KEYS));
   }
 
   /** Makes all that was loaded the durable state at a position, with no history before it. */

@@ -12,6 +12,7 @@ import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
+import io.tidemark.store.engine.rocks.files.SoundTables;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
@@ -38,11 +39,21 @@ final class StoredPage {
       Supplier<RecordFiles> files,
       DamagedState.Wanted wanted,
       Supplier<DamagedState.Reach> reach) {
-    return read(database, database.live(), files, wanted, reach);
+    try {
+      return read(database, database.live(), files, wanted, reach);
+    } catch (EngineException e) {
+      Column column = Column.ofKey(wanted.from().array());
+      if (e.kind() != EngineException.Kind.DAMAGED || !SoundTables.canRead(column)) {
+        throw e;
+      }
+      try (var tables = new SoundTables(database, column, wanted)) {
+        return read(database, tables, files, wanted, reach);
+      }
+    }
   }
 
   /** The same, with the column's records from a given source. */
-  static DamagedState.Page read(
+  private static DamagedState.Page read(
       Database database,
       RecordSource records,
       Supplier<RecordFiles> files,

@@ -1,12 +1,9 @@
 package io.tidemark.store.engine.rocks;
 
 import io.tidemark.store.engine.DamagedState;
-import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.Refusals;
-import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.ReachFile;
-import io.tidemark.store.engine.rocks.files.SoundTables;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import java.nio.file.Path;
@@ -39,17 +36,7 @@ public final class UnusableState implements DamagedState, AutoCloseable {
     if (database == null) {
       database = open();
     }
-    try {
-      return StoredPage.read(database, this::recordFiles, wanted, this::reach);
-    } catch (EngineException e) {
-      Column column = Column.ofKey(wanted.from().array());
-      if (e.kind() != EngineException.Kind.DAMAGED || !SoundTables.canRead(column)) {
-        throw e;
-      }
-      try (var tables = new SoundTables(database, column)) {
-        return StoredPage.read(database, tables, this::recordFiles, wanted, this::reach);
-      }
-    }
+    return StoredPage.read(database, this::recordFiles, wanted, this::reach);
   }
 
   /**

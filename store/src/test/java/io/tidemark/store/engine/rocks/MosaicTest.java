@@ -1,7 +1,9 @@
 package io.tidemark.store.engine.rocks;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
@@ -21,6 +23,7 @@ import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.SoundTables;
 import io.tidemark.store.history.RangeRepair;
@@ -33,7 +36,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.rocksdb.SstFileMetaData;
 
 /** Two replicas that have flushed at different points, and stopped at different versions. */
 class MosaicTest {
@@ -90,31 +96,124 @@ class MosaicTest {
     assertWhole(rig, unusable("ahead"), unusable("behind"));
   }
 
-  /** A missing table hides all keys between its ends. The nodes then turn to the archive. */
   @Test
-  void twoStatesThatLackDifferentTablesOfOneColumnAreRefused() throws Exception {
-    Rig rig = runAndDeleteDifferentTables();
+  void twoStatesThatLackDifferentTablesOfOneColumnArePutTogether() throws Exception {
+
+    Rig rig = run();
+    Files.delete(byAge(tables("ahead", Column.UNDATED)).getFirst());
+    Files.delete(byAge(tables("behind", Column.UNDATED)).getLast());
+
+    assertWhole(rig, unusable("behind"), unusable("ahead"));
+  }
+
+  @Test
+  void twoStatesThatLackTheSameVersionsOfOneColumnAreRefused() throws Exception {
+    Rig rig = run();
+    Files.delete(byAge(tables("ahead", Column.UNDATED)).getFirst());
+    Files.delete(byAge(tables("behind", Column.UNDATED)).getFirst());
 
     assertThatThrownBy(() -> assertWhole(rig, unusable("behind"), unusable("ahead")))
         .hasMessageContaining("can be read nowhere");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SMALL", "LARGE", "APPEND", "RECORD", "UNDATED"})
+  void theLogStandsInForARecentTable(Column column) throws Exception {
+    Rig rig = run(Database::endCompactions);
+    Files.delete(byAge(tables("ahead", column)).get(2));
+
+    assertThat(rewound("ahead", AHEAD)).as("once the log is trimmed").isEmpty();
+    try (RewoundState rewound = rewound("ahead", 1).orElseThrow()) {
+      assertWholeFrom(rewound.reach().least(), rig, rewound);
+    }
+  }
+
   @Test
   @KnownIssue(
       value =
-          "Rows that are sound somewhere are not put together if every state lacks a table of their column",
+          "Rows that can be deleted are not put together if every state lacks a table of their column that is older than its log",
       failsWith = "can be read nowhere")
-  void twoStatesThatLackDifferentTablesOfOneColumnArePutTogether() throws Exception {
-    Rig rig = runAndDeleteDifferentTables();
+  void twoStatesThatLackDifferentOldTablesOfBalancesArePutTogether() throws Exception {
+    Rig rig = run(Database::endCompactions);
+    Files.delete(byAge(tables("ahead", Column.SMALL)).getFirst());
+    Files.delete(byAge(tables("behind", Column.SMALL)).getLast());
 
     assertWhole(rig, unusable("behind"), unusable("ahead"));
   }
 
-  private Rig runAndDeleteDifferentTables() throws IOException {
-    Rig rig = run();
-    Files.delete(byAge(tables("ahead", Column.UNDATED)).getFirst());
-    Files.delete(byAge(tables("behind", Column.UNDATED)).getLast());
-    return rig;
+  /** A compaction drops the delete, as a later write hides it. That write is then lost. */
+  @Test
+  void aRowThatALostTableHadHiddenDoesNotComeBack() throws Exception {
+    byte[] key = Rig.key(Rig.BALANCES, "k");
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+    try (rig) {
+      for (int seqno = 1; seqno <= 4; seqno++) {
+        boolean inserts = seqno % 2 == 1;
+        log.add(
+            rig.prepare(
+                writer -> {
+                  if (inserts) {
+                    writer.insert(key, noise(8));
+                  } else {
+                    writer.write(key, null);
+                  }
+                  writer.write(Rig.key(Rig.BALANCES, "a"), noise(8));
+                }));
+        rig.engine.apply(List.of(log.getLast()));
+        rig.engine.flush();
+      }
+      var files = new ColumnFiles(rig.engine.state().database(), Column.SMALL);
+      assertThat(files.join(files.levels().getFirst(), 0, 1 << 20)).isTrue();
+    }
+    Files.delete(byAge(tables("ahead", Column.SMALL)).getLast());
+
+    try (RewoundState rewound = rewound("ahead", 1).orElseThrow()) {
+      assertWholeFrom(log.get(1).last(), rig, rewound);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aStateThatWasCompactedAndRestartedAtRandomIsRewoundExactly(long seed) throws Exception {
+    random = new Random(seed);
+    List<Column> columns = List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.UNDATED);
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+    try (rig) {
+      for (int seqno = 1; seqno <= AHEAD; seqno++) {
+        try (View before = rig.model.view()) {
+          log.add(rig.prepare(writer -> transact(writer, before)));
+        }
+        rig.engine.apply(List.of(log.getLast()));
+        var files = new ColumnFiles(rig.engine.state().database(), columns.get(seqno % 4));
+        switch (random.nextInt(60)) {
+          case 0 -> rig.restart();
+          case 1 -> files.compact(new byte[] {0}, new byte[] {-1});
+          case 2, 3, 4, 5 -> joinTheNewest(files);
+          case 6, 7, 8, 9, 10, 11 -> rig.engine.flush();
+          default -> {}
+        }
+      }
+    }
+    Column column = columns.get(random.nextInt(columns.size()));
+    spoilSome(byAge(tables("ahead", column)).reversed().stream().limit(3).toList(), 1);
+
+    try (RewoundState rewound = rewound("ahead", 1).orElse(null)) {
+      assumeTrue(rewound != null, "the table has rows of the first flush");
+      assertWholeFrom(requireNonNull(rewound).reach().least(), rig, rewound);
+    }
+  }
+
+  private static void joinTheNewest(ColumnFiles files) {
+    List<SstFileMetaData> newest = new ArrayList<>();
+    List<List<SstFileMetaData>> levels = files.levels();
+    for (int level = 0; level < levels.size() && newest.size() < 2; level++) {
+      newest.addAll(levels.get(level));
+      var _ = newest.size() >= 2 && files.join(newest.subList(0, 2), level, 1 << 20);
+    }
+  }
+
+  private Optional<RewoundState> rewound(String replica, long logBase) throws IOException {
+    return RewoundState.of(temp.resolve(replica + "/db"), temp.resolve("links" + logBase), logBase);
   }
 
   /** So the tables that are left do not show which versions a missing one held. */
@@ -263,8 +362,14 @@ class MosaicTest {
 
   /** Leaves both replicas closed. The rig is returned for its model. */
   private Rig run() {
+    return run(_ -> {});
+  }
+
+  private Rig run(Consumer<Database> prepare) {
     try (Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
         var behind = RocksEngine.open(temp.resolve("behind"), Rig.SMALLEST)) {
+      prepare.accept(rig.engine.state().database());
+      prepare.accept(behind.state().database());
       for (int seqno = 1; seqno <= AHEAD; seqno++) {
         try (View before = rig.model.view()) {
           log.add(rig.prepare(writer -> transact(writer, before)));
@@ -347,7 +452,10 @@ class MosaicTest {
   }
 
   private void assertWhole(Rig rig, DamagedState... sources) throws Exception {
-    TxId base = log.get(BEHIND - 1).last();
+    assertWholeFrom(log.get(BEHIND - 1).last(), rig, sources);
+  }
+
+  private void assertWholeFrom(TxId base, Rig rig, DamagedState... sources) throws Exception {
     var options = Rig.SMALLEST.withHistory(Duration.ZERO, 0);
     try (var engine = RocksEngine.open(temp.resolve("whole"), options)) {
       RangeRepair.assemble(

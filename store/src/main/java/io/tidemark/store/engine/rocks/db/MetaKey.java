@@ -10,6 +10,8 @@ public enum MetaKey {
   UNDO_RUN('u'),
   /** The last flush's number, and the files that it may not have ingested yet. */
   STAGED_FILES('g'),
+  /** One of the marks by which a lost table's versions are known, under its slot. */
+  FLUSH_MARK('m'),
   /** The date before which release 0.1.0 may have forgotten. It also left records t and s. */
   REQUEST_FLOOR('e'),
   /** Present once the IDs of the payments that release 0.1.0 forgot have been taken back. */

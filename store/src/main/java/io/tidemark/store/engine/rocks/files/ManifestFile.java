@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks.files;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.BlobFiles;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
@@ -11,6 +12,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +26,37 @@ public final class ManifestFile {
   private static final int KIND_OFFSET = 6;
   private static final int HEADER_BYTES = KIND_OFFSET + 1;
 
+  private static final byte WHOLE_RECORD = 1;
+  private static final int DELETED_FILE_TAG = 6;
+  private static final int COLUMN_TAG = 200;
+
   private ManifestFile() {}
+
+  /** The file that {@code CURRENT} names. */
+  static String nameIn(Path folder) {
+    String current = current(folder);
+    require(current.matches("MANIFEST-[0-9]+\n"), folder.resolve("CURRENT"));
+    return current.strip();
+  }
+
+  /** Appends the record that RocksDB would write if it deleted a table. */
+  static void removeTable(Path list, int columnId, int level, long number) throws IOException {
+    byte[] checked =
+        new ByteWriter(32)
+            .putNumber(WHOLE_RECORD)
+            .putNumber(DELETED_FILE_TAG)
+            .putNumber(level)
+            .putNumber(number)
+            .putNumber(COLUMN_TAG)
+            .putNumber(columnId)
+            .toArray();
+    int room = BLOCK_BYTES - (int) (Files.size(list) % BLOCK_BYTES);
+    int padding = room < KIND_OFFSET + checked.length ? room : 0;
+    var out = ByteBuffer.allocate(padding + KIND_OFFSET + checked.length).order(LITTLE_ENDIAN);
+    out.position(padding).putInt(BlobFiles.checksum(checked, checked.length));
+    out.putChar((char) (checked.length - 1)).put(checked);
+    Files.write(list, out.array(), StandardOpenOption.APPEND);
+  }
 
   /** Throws {@code DAMAGED} unless it is sound. The last record may still be on its way. */
   public static void verify(Path folder) {
@@ -39,13 +71,12 @@ public final class ManifestFile {
   }
 
   private static void verify(Path folder, boolean mayBeUnfinished) {
-    String current = current(folder);
-    require(current.matches("MANIFEST-[0-9]+\n"), folder.resolve("CURRENT"));
+    String current = nameIn(folder);
     try {
-      verifyRecords(folder.resolve(current.strip()), mayBeUnfinished);
+      verifyRecords(folder.resolve(current), mayBeUnfinished);
     } catch (EngineException e) {
       // RocksDB may have gone on to a new one meanwhile.
-      if (current.equals(current(folder))) {
+      if (current.equals(nameIn(folder))) {
         throw e;
       }
     }

@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks.files;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Check;
+import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.Column;
@@ -26,11 +27,12 @@ import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 
 /**
- * Scans one column of a database that is open only for reading, and opens each table when the scan
- * comes to its first key. RocksDB's own scans open all of level 0, so any one of those stops them.
+ * Scans one column of a database, and opens each table when the scan comes to its first key.
+ * RocksDB's own scans open all of level 0, so any one of those stops them.
  *
- * <p>No table is passed over: a scan fails as it enters the keys of one that cannot be read. So it
- * gives what RocksDB would have given up to there, if no table deletes a row.
+ * <p>No table that may have a wanted version is passed over: a scan fails as it enters the keys of
+ * one that cannot be read. So it gives what RocksDB would have given up to there, if no table
+ * deletes a row.
  */
 public final class SoundTables implements RecordSource, AutoCloseable {
   private static final int MOST_KEPT_OPEN = 128;
@@ -42,14 +44,19 @@ public final class SoundTables implements RecordSource, AutoCloseable {
   private final List<SstFileMetaData> byFirstKey;
   private final Map<String, SstFileReader> open = new HashMap<>();
 
-  public SoundTables(Database database, Column column) {
+  public SoundTables(Database database, Column column, DamagedState.Wanted wanted) {
     Check.that(canRead(column), "a table of this column may hide another's rows");
     this.database = database;
     this.column = column;
+    var spans = new TableSpans(database);
     this.byFirstKey =
         new ColumnFiles(database, column)
             .levels().stream()
                 .flatMap(List::stream)
+                .filter(
+                    file ->
+                        spans.after(file).seqno() < wanted.through()
+                            && spans.through(file) > wanted.after())
                 .sorted(Comparator.comparing(SoundTables::firstKey))
                 .toList();
   }

@@ -14,6 +14,7 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.read.ReadState;
+import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.record.RecordSegment;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.record.SegmentTally;
@@ -52,6 +53,7 @@ final class Flush {
   private @Nullable RecordSegment grownSegment;
   private @Nullable StagedFiles files;
   private boolean written;
+  private boolean ingested;
   private volatile boolean done;
 
   /** Takes over a hold on {@code sealed}, which has this buffer's layers and no others. */
@@ -101,7 +103,10 @@ final class Flush {
       written = true;
     }
     database.flush();
-    staged.ingest(database);
+    if (!ingested) {
+      staged.ingest(database);
+      ingested = true;
+    }
     // Until this check, a start may go back to the flush before, and needs that one's files.
     database.checkNewFiles();
     staged.deleteOthers(database.folder());
@@ -180,7 +185,10 @@ final class Flush {
    */
   private boolean isFleeting(BufferedRow row) {
     // The rows of a spilled buffer may lack their priors.
-    return row.isDelete() && row.oldestSeqno() > sealed.storedSeqno() && !buffer.isSpilled();
+    return row.isDelete()
+        && row.oldestSeqno() > sealed.storedSeqno()
+        && !buffer.isSpilled()
+        && sealed.takes(Shortcut.FLEETING_KEYS);
   }
 
   /** What else is made of a column's rows while they pass in key order. */

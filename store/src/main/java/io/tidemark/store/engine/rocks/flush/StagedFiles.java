@@ -13,6 +13,7 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.files.StateFolder;
+import io.tidemark.store.engine.rocks.files.TableSpans;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,7 +99,11 @@ public record StagedFiles(long number, List<Column> columns) {
       database.ingest(columns.get(file), List.of(link));
     }
     if (!columns.isEmpty()) {
-      database.write(new StagedFiles(number, List.of())::put);
+      database.write(
+          writes -> {
+            new StagedFiles(number, List.of()).put(writes);
+            TableSpans.mark(database, number, writes);
+          });
     }
   }
 

@@ -251,7 +251,7 @@ public final class ReadState implements RecordSource {
     }
   }
 
-  boolean takes(Shortcut shortcut) {
+  public boolean takes(Shortcut shortcut) {
     return shared.shortcuts.contains(shortcut);
   }
 

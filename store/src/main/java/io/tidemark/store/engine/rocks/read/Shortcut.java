@@ -20,7 +20,9 @@ public enum Shortcut {
   /** A page of an earlier version comes from the slice that the last page read. */
   PAST_SLICES,
   /** A read of an earlier version leaves out undo runs and age bands that cannot matter. */
-  UNDO_PRUNING;
+  UNDO_PRUNING,
+  /** A flush leaves out the delete of a key that, as the log says, was absent before its buffer. */
+  FLEETING_KEYS;
 
   public static final Set<Shortcut> ALL = Sets.immutableEnumSet(EnumSet.allOf(Shortcut.class));
 }
