@@ -24,7 +24,8 @@ import java.util.function.Predicate;
  * run again, and goes on where it stopped.
  *
  * <p>A move does not judge commits. It copies them all, so that the nodes meet in the new place
- * whatever would have stopped them in the old. And it marks all the {@link OldPlaces} as left.
+ * whatever would have stopped them in the old. It leaves out only those that the {@link
+ * KeptHistory} there excludes. And it marks all the {@link OldPlaces} as left.
  */
 public final class ArchiveMove {
   /**

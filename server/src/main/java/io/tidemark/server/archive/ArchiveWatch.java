@@ -179,6 +179,11 @@ final class ArchiveWatch {
     return isWaived;
   }
 
+  /** Asks whether the archive came here without its last recovery. */
+  Optional<HalfMove> halfMove() throws IOException {
+    return HalfMove.into(archive, bookmark);
+  }
+
   /** The recoveries as of the last look that allowed writing. */
   Epochs epochs() {
     return epochs;
@@ -202,7 +207,10 @@ final class ArchiveWatch {
    * A writer may have stopped between a chunk and its head, so a first look reads the chunk too.
    */
   private ArchiveEvidence heads(TxId checked) throws IOException {
-    new LeftBehind(archive).requireLastRecovery(bookmark);
+    Optional<HalfMove> half = halfMove();
+    if (half.isPresent()) {
+      throw half.get().refusal();
+    }
     Epochs found = access.epochs();
     Archive part = archive.in(found.lastPartOf(archive.incarnation()));
     Optional<LogPosition> known = end;

@@ -1,10 +1,7 @@
 package io.tidemark.server.archive;
 
-import com.google.common.primitives.Longs;
-import io.tidemark.api.TxId;
 import io.tidemark.server.archive.ArchiveIdentity.Kind;
 import java.io.IOException;
-import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 
@@ -33,36 +30,6 @@ record LeftBehind(Archive archive) {
     }
   }
 
-  /**
-   * Throws if a node has come here from a place that records a recovery which this one lacks. The
-   * command of release 0.3.0 copies neither that record nor what followed it.
-   *
-   * @param here the node's bookmark for this place
-   */
-  void requireLastRecovery(Bookmark here) throws IOException {
-    String[] placeAndPart = here.lastUsed().map(URI::toString).orElse("").split("#", 2);
-    Long part = placeAndPart.length == 1 ? null : Longs.tryParse(placeAndPart[1]);
-    if (part == null || placeAndPart[0].equals(here.archive().toString())) {
-      return;
-    }
-    ArchiveIdentity identity = ArchiveIdentity.read(archive);
-    if (Epochs.of(identity).lastPartOf(archive.incarnation()) < part
-        && !hasGivenUp(identity, here.reachedAnywhere())) {
-      throw lacks(
-          "all that was archived in %s since the recovery of term %d"
-              .formatted(placeAndPart[0], part));
-    }
-  }
-
-  private boolean hasGivenUp(ArchiveIdentity identity, TxId through) throws IOException {
-    long least = archive.lastSpan().isEmpty() ? 0 : through.seqno();
-    return identity.all(Kind.LOST).stream()
-        .anyMatch(
-            lost ->
-                lost.incarnation() == archive.incarnation()
-                    && Long.parseLong(lost.value()) >= least);
-  }
-
   private static boolean hasLater(ArchiveIdentity identity, Kind kind, long incarnation) {
     return identity.all(kind).stream().anyMatch(record -> record.incarnation() > incarnation);
   }
@@ -88,7 +55,7 @@ record LeftBehind(Archive archive) {
     }
   }
 
-  private static IOException lacks(String what) {
+  static IOException lacks(String what) {
     return new IOException(
         ("it lacks %s. Copy them from the place that it was moved from with 'tidemark archive move"
                 + " --from', or give them up with 'tidemark archive move --lost'")

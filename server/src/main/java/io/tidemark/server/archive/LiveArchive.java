@@ -356,9 +356,22 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   private Duration findLeftBehind() throws IOException {
     if (!cycle.mayWrite()) {
-      return BUSY_PAUSE;
+      Optional<HalfMove> half = watch.halfMove();
+      return half.isPresent() && !watch.allows(Use.STOPS) ? finish(half.get()) : BUSY_PAUSE;
     }
     new LeftBehind(archive).requireNothing();
+    return MOVE_PAUSE;
+  }
+
+  /** Each try leaves a record in the archive, so they are rare. The status has the remedy. */
+  private Duration finish(HalfMove move) {
+    try {
+      move.finish(url -> Archive.open(url, settings.key(), config), AtOnce.withinHeap(threads));
+      LOG.warn("Fetched from {} what the archive's move had left behind", move.from());
+      wake.release();
+    } catch (IOException e) {
+      LOG.error("The archive's move cannot be finished from here: {}", ArchiveHealth.reasonOf(e));
+    }
     return MOVE_PAUSE;
   }
 

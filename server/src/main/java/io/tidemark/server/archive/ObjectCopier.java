@@ -63,13 +63,14 @@ final class ObjectCopier {
       String root = source.in(incarnation).root();
       shared.remove(root);
       if (incarnation < own || (isOwn && epochs.incarnationOf(incarnation) == own)) {
+        var kept = KeptHistory.of(source.in(incarnation), target.in(incarnation));
         for (String folder : foldersToCopy(source, root)) {
-          copyFolder(source, folder, pass);
+          copyFolder(source, folder, pass, kept::excludes);
         }
       }
     }
     for (String folder : shared) {
-      copyFolder(source, folder, pass);
+      copyFolder(source, folder, pass, _ -> false);
     }
   }
 
@@ -81,13 +82,15 @@ final class ObjectCopier {
         .toList();
   }
 
-  private void copyFolder(Archive source, String folder, Pass pass) throws IOException {
+  private void copyFolder(
+      Archive source, String folder, Pass pass, AtOnce.Request<String, Boolean> isExcluded)
+      throws IOException {
     source.forEachPage(
         folder,
         names ->
             atOnce.forEach(
                 pass == Pass.BY_NAME ? target.store().lacking(folder, names) : names,
-                name -> copy(source, name),
+                name -> copy(source, name, isExcluded),
                 this::note));
   }
 
@@ -102,13 +105,17 @@ final class ObjectCopier {
     }
   }
 
-  private Outcome copy(Archive source, String name) throws IOException {
+  private Outcome copy(Archive source, String name, AtOnce.Request<String, Boolean> isExcluded)
+      throws IOException {
     Archive mended = target.mending(() -> true, _ -> {});
     if (mended.hasWhole(name)) {
       return Outcome.NOT_NEEDED;
     }
     ArchiveKey.Content content;
     try {
+      if (isExcluded.make(name)) {
+        return Outcome.NOT_NEEDED;
+      }
       content = source.contentOf(name);
     } catch (DamagedObjectException _) {
       return Outcome.DAMAGED;

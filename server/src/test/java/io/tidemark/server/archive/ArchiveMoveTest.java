@@ -99,6 +99,43 @@ class ArchiveMoveTest {
   }
 
   @Test
+  void aFetchLeavesOutWhatARecoveryUnderAnEarlierReleaseGaveUp() throws IOException {
+    TxId kept = cluster.committed.position();
+    newStore.objects.putAll(oldStore.objects);
+    addChunkAndCopy();
+    addChunkAndCopy();
+    cluster = cluster.branchAt(kept.seqno(), target);
+    cluster.recover();
+    cluster.nodes.forEach(node -> node.cycle = null);
+    cluster.commit();
+    cluster.settle();
+
+    moveTo(target).from(oldPlace(source, Lead.ASKED_FOR), () -> {});
+
+    assertThat(restoredFrom(target).position()).isEqualTo(cluster.committed.position());
+    var lost = new TxId(kept.term(), kept.seqno() + 1);
+    assertThatThrownBy(() -> ArchiveRestore.to(target, lost)).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aNodeFinishesAMoveThatLeftARecoveryBehind() throws IOException {
+    TxId kept = cluster.committed.position();
+    newStore.objects.putAll(oldStore.objects);
+    addChunkAndCopy();
+    recoverAfter(kept);
+    var notes = cluster.nodes.getFirst().notes;
+    HalfMove half = HalfMove.into(target, new Bookmark(notes, NEW_URL)).orElseThrow();
+    Heir.Places places = url -> url.equals(NEW_URL) ? target : source;
+    assertThatThrownBy(() -> half.finish(places, IN_TURN)).hasMessageContaining("move --from");
+    Succession.of(source).leaveFor(NEW_URL);
+
+    half.finish(places, IN_TURN);
+
+    assertThat(HalfMove.into(target, new Bookmark(notes, NEW_URL))).isEmpty();
+    assertThat(restoredFrom(target).position()).isEqualTo(cluster.committed.position());
+  }
+
+  @Test
   void commitsThatTheClusterLacksStopItInTheNewPlace() throws IOException {
     TxId image = cluster.committed.position();
     addChunkAndCopy();

@@ -2,6 +2,7 @@ package io.tidemark.sim;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.founding.DiskLabel;
 import io.tidemark.server.archive.ArchiveRestore;
@@ -127,7 +128,13 @@ final class ArchiveFaults implements SharedPlace.Voters {
       twin.cluster.machines().forEach(Machine::kill);
       archiving.mounts().forEach(mount -> mount.leadTo(twin.place));
     }
-    cluster.machines().forEach(Machine::loseState);
+    // A start without a state reads the whole log, and cuts it at a bit that was flipped long ago.
+    List<Machine> spared =
+        cluster.machines().stream()
+            .filter(machine -> !SegmentedLog.isSound(machine.folder().disk()))
+            .skip(cluster.machines().size() - (long) cluster.quorum())
+            .toList();
+    cluster.allBut(spared).forEach(Machine::loseState);
     cluster.heal(cluster.machines());
     write(1000, 2000);
   }

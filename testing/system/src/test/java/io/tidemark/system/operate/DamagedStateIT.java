@@ -14,6 +14,10 @@ import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.NodeProcess;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.db.DataFiles;
+import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.ReachFile;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.PinRequest;
@@ -24,7 +28,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,6 +204,41 @@ class DamagedStateIT {
       shell.ok("tidemark recover --dir c --accept-risk " + node);
 
       notes.assertHasTheFirst();
+    }
+  }
+
+  @Test
+  void aLoneNodeWithATrimmedLogTakesItsLostNewestTableFromThatLog() throws IOException {
+    try (var cluster = Notes.withShortLog().voters(1).folder(folder.resolve("c")).start();
+        var notes = Notes.in(cluster)) {
+      List<String> names = cluster.file().names();
+      String node = names.getFirst();
+      notes.outgrowTheLogOf(names, 24);
+      int rows = 24;
+      Optional<Path> newest = Optional.empty();
+      // A compaction may take the table away.
+      while (newest.isEmpty()) {
+        cluster.process(node).stop();
+        cluster.start(names);
+        notes.write(rows, ++rows);
+        cluster.process(node).stop();
+        newest = newestTableOfNotes(notes.data(node, "engine/db"));
+      }
+      Files.delete(newest.get());
+
+      cluster.start(names);
+
+      new Shell(folder).eventually("tidemark compare --dir c", "1 of 1");
+      IntStream.range(0, rows).forEach(notes::assertHas);
+    }
+  }
+
+  private static Optional<Path> newestTableOfNotes(Path state) {
+    try (var database = Database.openDamaged(state)) {
+      return new ColumnFiles(database, Column.LARGE)
+          .levels().getFirst().stream()
+              .findFirst()
+              .map(table -> state.resolve(DataFiles.nameOf(table)));
     }
   }
 
