@@ -5,7 +5,7 @@ import io.tidemark.log.disk.DiskFullException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
-/** A read that the disk refused. Unlike a bad checksum, that may pass. */
+/** A read that the disk refused, or answered wrongly. That may pass. */
 @FunctionalInterface
 interface FailedRead {
   void repeat(Disk disk);
@@ -22,7 +22,7 @@ interface FailedRead {
     try {
       repeat(disk);
       return true;
-    } catch (UncheckedIOException | DiskFullException _) {
+    } catch (UncheckedIOException | DiskFullException | DamagedLogException _) {
       return false;
     }
   }

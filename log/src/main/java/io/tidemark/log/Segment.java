@@ -37,7 +37,7 @@ final class Segment {
   volatile long fileBytes;
   volatile boolean damaged;
 
-  /** The latest read of it that the disk refused, until that succeeds. */
+  /** The latest read of it that the disk refused or answered wrongly, until that succeeds. */
   volatile @Nullable FailedRead failedRead;
 
   /** Whether that has gone on for long enough to suspect a bad sector. */

@@ -114,7 +114,7 @@ final class SegmentReader implements LogReader {
     }
   }
 
-  private static RecordHeader nextHeader(Segment segment, SegmentCursor cursor, LogPosition end) {
+  private RecordHeader nextHeader(Segment segment, SegmentCursor cursor, LogPosition end) {
     RecordHeader header = cursor.header();
     // The wrong term means a truncated entry, laid bare by the loss of the segment that cut it.
     if (header == null || header.term() != end.terms().termAt(header.lastSeqno())) {
@@ -123,9 +123,12 @@ final class SegmentReader implements LogReader {
     return header;
   }
 
-  private static DamagedLogException damage(Segment segment, SegmentCursor cursor) {
+  /** A bad checksum may be the fault of the read, so the trimmer repeats that too. */
+  private DamagedLogException damage(Segment segment, SegmentCursor cursor) {
     if (!segment.retired) {
-      segment.noteBadRecord(cursor.failedReadHere());
+      long seqno = cursor.seqno();
+      FailedRead refused = cursor.failedReadHere();
+      segment.noteBadRecord(refused != null ? refused : _ -> readFrom(segment, seqno, 0));
     }
     return new DamagedLogException(cursor.describeDamage());
   }

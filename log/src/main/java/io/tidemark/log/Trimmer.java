@@ -22,7 +22,7 @@ final class Trimmer {
   private static final int LOOKS = 10;
 
   /** So many if the archive lacks the segment, since trimming that leaves a hole for good. */
-  private static final int LOOKS_UNARCHIVED = 300;
+  static final int LOOKS_UNARCHIVED = 300;
 
   private final Disk disk;
   private final LogOptions options;

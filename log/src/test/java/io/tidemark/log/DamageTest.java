@@ -90,7 +90,9 @@ class DamageTest {
         .isInstanceOf(DamagedLogException.class)
         .hasMessageContaining("000000000002.seg");
 
-    after.writer().maintain(flushed, 0, 0);
+    for (int look = 0; look < Trimmer.LOOKS_UNARCHIVED; look++) {
+      after.writer().maintain(flushed, 0, 0);
+    }
     assertThat(Entries.readAll(after.reader())).endsWith(written.getLast()).hasSizeBetween(5, 39);
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.log.disk.SimulatedDisk;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.Example;
@@ -173,6 +174,21 @@ class PassingErrorTest {
   }
 
   @Example
+  void norDoReadsThatGiveAWrongBitForAWhile() {
+    var node = new Node(ROOMY, 600, 1);
+    String victim = node.segments().get(1);
+    node.flipABitIn(victim);
+    assertThatThrownBy(() -> Entries.readAll(node.log.reader()))
+        .isInstanceOf(DamagedLogException.class);
+
+    node.maintain(A_MINUTE, 0);
+    node.flipABitIn(victim);
+    node.maintain(AN_HOUR, 0);
+
+    assertThat(Entries.readAll(node.log.reader())).isEqualTo(node.written);
+  }
+
+  @Example
   void norDoesADiskThatIsOutOfReachHoweverLong() {
     var node = new Node(ROOMY, 600, 1);
     node.disk.failReads(1);
@@ -297,6 +313,15 @@ class PassingErrorTest {
       disk.makeUnreadable(segment, IN_A_RECORD);
       assertThatThrownBy(() -> Entries.readAll(log.reader()))
           .isInstanceOf(DamagedLogException.class);
+    }
+
+    void flipABitIn(String segment) {
+      assertThat(segments()).contains(segment);
+      try (var file = disk.open(segment)) {
+        var one = ByteBuffer.allocate(1);
+        file.read(IN_A_RECORD, one);
+        file.write(IN_A_RECORD, one.put(0, (byte) (one.get(0) ^ 1)).rewind());
+      }
     }
 
     void mend(String segment) {
