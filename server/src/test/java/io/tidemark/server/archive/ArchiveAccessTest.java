@@ -373,6 +373,18 @@ class ArchiveAccessTest {
         .isEqualTo(State.TAKEN_OVER);
   }
 
+  @Test
+  void aLongOutageWithoutATakeOverStopsNobody() throws IOException {
+    found();
+    ArchiveWatch watch = watch(archive);
+    watch.look(FOUNDED, TxId.ZERO);
+
+    nanos += Duration.ofHours(1).toNanos();
+    failALook(watch);
+
+    assertThat(watch.evidence().state()).isEqualTo(State.NOT_REACHED);
+  }
+
   private void failALook(ArchiveWatch watch) {
     store.faults = 1;
     assertThatThrownBy(() -> watch.look(FOUNDED, TxId.ZERO)).hasMessage("it is down");

@@ -131,7 +131,7 @@ final class ArchiveFaults implements SharedPlace.Voters {
     // A start without a state reads the whole log, and cuts it at a bit that was flipped long ago.
     List<Machine> spared =
         cluster.machines().stream()
-            .filter(machine -> !SegmentedLog.isSound(machine.folder().disk()))
+            .filter(machine -> !SegmentedLog.isSound(machine.folder().disk().copy()))
             .skip(cluster.machines().size() - (long) cluster.quorum())
             .toList();
     cluster.allBut(spared).forEach(Machine::loseState);
