@@ -132,15 +132,7 @@ public final class ArchiveRestore {
    * To the last transaction dated at or before a time, of the cluster that had the archive then.
    */
   public static ArchiveRestore to(Archive archive, long millis) throws IOException {
-    ArchiveRestore restore = to(archive, Succession.of(archive).incarnationAt(millis), millis);
-    // A successor's number is the time at which its folder was made.
-    long madeMillis =
-        archive.incarnation() > 0 ? archive.incarnation() : System.currentTimeMillis();
-    if (millis == Long.MAX_VALUE && madeMillis - restore.latestMillis() > 60_000) {
-      throw new IOException(
-          "the archive ends too long ago to be known as whole; give --to its last ID");
-    }
-    return restore;
+    return to(archive, Succession.of(archive).incarnationAt(millis), millis);
   }
 
   /** The same, of the incarnation that the operator has chosen. */

@@ -30,11 +30,6 @@ final class ArchiveWatch {
   /** A request that hangs does not fail, so an older look counts as none. */
   private static final long FRESH_NANOS = Duration.ofSeconds(10).toNanos();
 
-  private static final long LEASE_NANOS = Duration.ofMinutes(10).toNanos();
-  private static final ArchiveEvidence LAPSED =
-      without(
-          State.TAKEN_OVER,
-          "the archive has been silent for so long that another cluster may have taken over");
   private static final ArchiveEvidence SILENT = without(State.NOT_REACHED, "it has not answered");
   private static final ArchiveEvidence WAIVED = without(State.WAIVED, "");
 
@@ -70,7 +65,6 @@ final class ArchiveWatch {
 
   private volatile Look latest = new Look(null, SILENT, 0);
   private volatile boolean isWaived;
-  private volatile @Nullable Look leased;
   private volatile boolean isDeclaredReal;
 
   /** Where the archive is now, and so where the undoing of a dismissal would show. */
@@ -123,7 +117,6 @@ final class ArchiveWatch {
             case STOPS -> without(State.TAKEN_OVER, decision.reason());
           };
       publish(decision.use(), found);
-      leased = decision.use() == Use.WRITES ? latest : null;
       isWaived = false;
       if (decision.use() == Use.STOPS) {
         stopNote.tryUpdate(new StopNote(decision.reason(), url));
@@ -175,10 +168,6 @@ final class ArchiveWatch {
     boolean isStale = look.use == Use.WRITES && clock.getAsLong() - look.nanos > FRESH_NANOS;
     if (look.use != null && !isStale) {
       return look.evidence;
-    }
-    Look lease = leased;
-    if (!isWaived && lease != null && clock.getAsLong() - lease.nanos > LEASE_NANOS) {
-      return LAPSED;
     }
     return isWaived ? WAIVED : isStale ? SILENT : look.evidence;
   }

@@ -42,11 +42,7 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public void create() throws IOException {
-    boolean wasBare = OwnDisk.looksBare(root);
     makeFolder(landmark);
-    if (wasBare) {
-      Files.write(root.resolve(OwnDisk.WAS_BARE), new byte[0]);
-    }
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tidemark.server.archive;
 
-import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -17,8 +16,6 @@ public final class OwnDisk {
   public static final String FINDING =
       "the archive's folder is on the node's own disk, and would be lost with it. If a share should"
           + " be mounted there, mount it elsewhere, and run 'tidemark archive move' to it";
-
-  static final String WAS_BARE = ".was-bare";
 
   private final URI url;
   private final Path data;
@@ -38,7 +35,7 @@ public final class OwnDisk {
         isLone
             && "file".equals(url.getScheme())
             && List.of(deviceOf(data), deviceOf(Path.of("/"))).contains(deviceOf(Path.of(url)));
-    if (holdsTheArchive && (!isTrial || looksBare(Path.of(url)))) {
+    if (holdsTheArchive && !isTrial) {
       throw new IOException(FINDING);
     }
   }
@@ -46,12 +43,6 @@ public final class OwnDisk {
   /** What the last look found. */
   boolean holdsTheArchive() {
     return holdsTheArchive;
-  }
-
-  /** A mount point is there, and empty, before its first use. A trial's folder need not be. */
-  static boolean looksBare(Path folder) throws IOException {
-    return Files.exists(folder.resolve(WAS_BARE))
-        || (Files.isDirectory(folder) && MoreFiles.listFiles(folder).isEmpty());
   }
 
   private static Object deviceOf(Path path) throws IOException {
