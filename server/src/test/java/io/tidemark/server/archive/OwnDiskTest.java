@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchIOException;
 import io.tidemark.known.KnownIssue;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -30,8 +31,23 @@ class OwnDiskTest {
   }
 
   @Test
+  void onLoopbackAMountPointThatTheMachineListsIsRefusedWhileItIsBare() throws IOException {
+    Path table = data.resolve("fstab");
+    String entry = "host:/share " + mountPoint.toRealPath() + "/ nfs defaults 0 0\n";
+    var disk =
+        new OwnDisk(Files.createDirectory(mountPoint.resolve("a")).toUri(), data, true, table);
+    Files.writeString(table, "/dev/sda / ext4 defaults 0 1\n#" + entry);
+    disk.requireApart(true);
+
+    Files.writeString(table, entry);
+
+    assertThatIOException().isThrownBy(() -> disk.requireApart(true)).withMessage(OwnDisk.FINDING);
+  }
+
+  @Test
   @KnownIssue(
-      value = "A lone node on loopback archives to a bare mount point with only a warning",
+      value =
+          "A lone node on loopback archives to a bare mount point that is not in /etc/fstab with only a warning",
       failsWith = "the refusal")
   void aBareMountPointIsRefusedOnLoopbackToo() {
     var disk = new OwnDisk(mountPoint.toUri(), data, true);
