@@ -129,14 +129,17 @@ final class ArchiveFaults implements SharedPlace.Voters {
       archiving.mounts().forEach(mount -> mount.leadTo(twin.place));
     }
     // A start without a state reads the whole log, and cuts it at a bit that was flipped long ago.
-    List<Machine> spared =
+    long soundLogs =
         cluster.machines().stream()
-            .filter(machine -> !SegmentedLog.isSound(machine.folder().disk().copy()))
-            .skip(cluster.machines().size() - (long) cluster.quorum())
-            .toList();
-    cluster.allBut(spared).forEach(Machine::loseState);
+            .filter(machine -> SegmentedLog.isSound(machine.folder().disk().copy()))
+            .count();
+    cluster.machines().forEach(Machine::loseState);
     cluster.heal(cluster.machines());
     write(1000, 2000);
+    if (soundLogs < cluster.quorum()) {
+      archiving.heal();
+      new Recoverer(cluster).recover();
+    }
   }
 
   private void rehearseAndTakeOver() {
