@@ -196,13 +196,17 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   private PartJobs jobsOf(ArchiveCycle.Writer writer) {
     Archive part = writer.part();
+    Duration kept = settings.retention();
+    Path notes = NewArchive.folderOf(config);
     var copier =
         new StateCopier(
             part,
             config.name(),
             engine,
-            NewArchive.folderOf(config).resolve("state-" + part.incarnation()),
-            settings.retention(),
+            notes.resolve("state-" + part.incarnation()),
+            kept == null
+                ? null
+                : new RetentionTimer(kept, part.incarnation(), new FileDisk(notes), clock),
             writer.archiver()::progress,
             retention.wall(),
             retention.lasting(),

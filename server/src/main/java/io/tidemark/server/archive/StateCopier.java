@@ -62,7 +62,7 @@ public final class StateCopier {
   private final String node;
   private final Engine engine;
   private final Path scratch;
-  private final @Nullable Duration retention;
+  private final @Nullable RetentionTimer timer;
   private final Supplier<Archiver.Progress> progress;
   private final InstantSource clock;
   private final InstantSource lasting;
@@ -98,14 +98,15 @@ public final class StateCopier {
   private long sightedSeqno;
 
   /**
-   * The retention goes by {@code lasting}, a time that a short jump of the clocks does not move.
+   * Without a timer, all is kept. The retention also goes by {@code lasting}, a time that a short
+   * jump of the clocks does not move.
    */
   public StateCopier(
       Archive archive,
       String node,
       Engine engine,
       Path scratch,
-      @Nullable Duration retention,
+      @Nullable RetentionTimer timer,
       Supplier<Archiver.Progress> progress,
       InstantSource clock,
       InstantSource lasting,
@@ -117,7 +118,7 @@ public final class StateCopier {
     this.node = node;
     this.engine = engine;
     this.scratch = scratch;
-    this.retention = retention;
+    this.timer = timer;
     this.progress = progress;
     this.clock = clock;
     this.lasting = lasting;
@@ -158,6 +159,9 @@ public final class StateCopier {
   }
 
   private void noteCopyAt(long seqno) throws IOException {
+    if (timer != null) {
+      timer.see(seqno);
+    }
     if (seqno != sightedSeqno) {
       CopyAges.read(archive).note(seqno, node, clock.millis());
       sightedSeqno = seqno;
@@ -280,9 +284,9 @@ public final class StateCopier {
 
   private boolean isStale(Archiver.Progress now) {
     Duration between =
-        retention == null
+        timer == null
             ? LONGEST_BETWEEN
-            : Comparators.min(LONGEST_BETWEEN, retention.dividedBy(2));
+            : Comparators.min(LONGEST_BETWEEN, timer.retention().dividedBy(2));
     return now.bytes() - logBytesAtLastCopy > Math.max(LEAST_LOG_BYTES, lastBytes)
         || now.millis() - lastMillis > between.toMillis();
   }
@@ -420,13 +424,15 @@ public final class StateCopier {
    * only its own pieces, so none can vanish from under a copy that another is making.
    */
   private void prune(long nowMillis) throws IOException {
-    if (retention == null) {
+    if (timer == null) {
       return;
     }
-    long edgeMillis = nowMillis - retention.toMillis();
+    long edgeMillis = nowMillis - timer.retention().toMillis();
     CopyAges ages = CopyAges.read(archive);
     for (StateCopy old : StateCopy.until(archive, edgeMillis).reversed()) {
-      if (ages.bornMillis(old, clock.millis()) <= edgeMillis && isWhole(old)) {
+      if (ages.bornMillis(old, clock.millis()) <= edgeMillis
+          && old.position().seqno() <= timer.expiredThrough()
+          && isWhole(old)) {
         deleteBefore(old.position().seqno());
         ages.deleteBefore(old.position().seqno());
         deleteSucceeded();

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,38 @@ class ArchiveRetentionTest {
     commitUntilThereAreCopies(3);
 
     assertRestores(recent);
+  }
+
+  @Test
+  void norDoesTheMendingOfClocksThatWereAllSlow() throws IOException {
+    commitUntilThereAreCopies(1);
+    TxId recent = cluster.committed.position();
+    commitUntilThereAreCopies(2);
+
+    cluster.unrunMillis = Duration.ofDays(60).toMillis();
+    cluster.millis += cluster.unrunMillis;
+    commitFor(Duration.ofSeconds(30));
+    assertRestores(recent);
+
+    commitFor(RETENTION.multipliedBy(3));
+    assertThat(archive.reachAfter(0)).isZero();
+  }
+
+  @Test
+  void theTimeThatANodeHasRunAddsUpAcrossRestartsWithinOnePart() {
+    var notes = cluster.nodes.getFirst().notes;
+    var nanos = new AtomicLong();
+    for (int start = 0; start < 2; start++) {
+      var timer = new RetentionTimer(RETENTION, 0, notes, nanos::get);
+      timer.see(7);
+      assertThat(timer.expiredThrough()).isZero();
+      nanos.addAndGet(RETENTION.toNanos() / 2);
+      timer.see(9);
+      nanos.set(0);
+    }
+
+    assertThat(new RetentionTimer(RETENTION, 0, notes, nanos::get).expiredThrough()).isEqualTo(7);
+    assertThat(new RetentionTimer(RETENTION, 1, notes, nanos::get).expiredThrough()).isZero();
   }
 
   @Test

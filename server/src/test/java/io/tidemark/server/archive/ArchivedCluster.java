@@ -73,6 +73,9 @@ final class ArchivedCluster {
   /** The part of {@link #millis} that is a short jump of all clocks. */
   long jumpMillis;
 
+  /** How much of the time is a step of the wall clocks that has lasted. */
+  long unrunMillis;
+
   /** How far the ledger's time, which is {@link #millis}, is behind the true time. */
   long lagMillis;
 
@@ -298,7 +301,13 @@ final class ArchivedCluster {
               name(),
               engine,
               scratch.resolve("copy"),
-              retention,
+              retention == null
+                  ? null
+                  : new RetentionTimer(
+                      retention,
+                      part.incarnation(),
+                      notes,
+                      () -> nowNanos() - unrunMillis * 1_000_000),
               archiver::progress,
               () -> wall().minusMillis(slowMillis),
               () -> Instant.ofEpochMilli(millis - jumpMillis),
