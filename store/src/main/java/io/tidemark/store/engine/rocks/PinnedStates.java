@@ -7,7 +7,9 @@ import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -22,9 +24,13 @@ import java.util.function.Function;
 final class PinnedStates implements AutoCloseable {
   private record Kept(Path folder, OpenState state) {}
 
+  /** An error of the disk may pass. The engine's upkeep tries again about once a second. */
+  private static final int TRIES = 60;
+
   private final Path root;
   private final Function<Path, OpenState> opener;
   private final List<Kept> kept = new CopyOnWriteArrayList<>();
+  private final Map<Path, Integer> failedTries = new HashMap<>();
 
   PinnedStates(Path root, Function<Path, OpenState> opener) {
     this.root = root;
@@ -38,7 +44,7 @@ final class PinnedStates implements AutoCloseable {
         if (folder.getFileName().toString().contains(".")) {
           delete(folder);
         } else {
-          open(folder, _ -> {});
+          open(folder);
         }
       }
     } catch (IOException e) {
@@ -48,18 +54,28 @@ final class PinnedStates implements AutoCloseable {
 
   /** Keeps the state that {@code checkpoint} writes into the folder that it is given. */
   void keep(Consumer<Path> checkpoint) {
-    open(root.resolve(UUID.randomUUID().toString()), checkpoint);
-  }
-
-  private void open(Path folder, Consumer<Path> checkpoint) {
+    Path folder = root.resolve(UUID.randomUUID().toString());
     try {
       Files.createDirectories(root);
       checkpoint.accept(folder);
-      kept.add(new Kept(folder, opener.apply(folder)));
     } catch (IOException | EngineException _) {
       // The node must go on all the same. Its readers get TOO_OLD, as when the disk is short.
       delete(folder);
+      return;
     }
+    open(folder);
+  }
+
+  private void open(Path folder) {
+    try {
+      kept.add(new Kept(folder, opener.apply(folder)));
+    } catch (EngineException _) {
+      if (failedTries.merge(folder, 1, Integer::sum) < TRIES) {
+        return;
+      }
+      delete(folder);
+    }
+    failedTries.remove(folder);
   }
 
   /** A kept state that has this version. */
@@ -73,6 +89,7 @@ final class PinnedStates implements AutoCloseable {
 
   /** Deletes the states that end before the oldest pinned sequence number. */
   void releaseBelow(long seqno) {
+    List.copyOf(failedTries.keySet()).forEach(this::open);
     for (Kept one : List.copyOf(kept)) {
       if (one.state().position().seqno() < seqno) {
         kept.remove(one);

@@ -5,6 +5,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.Refusals;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.Iterator;
@@ -45,6 +46,9 @@ public final class Database implements AutoCloseable {
   public interface Action {
     void on(RocksDB rocks) throws RocksDBException;
   }
+
+  /** RocksDB never returns from it if the disk has filled again while it was resuming. */
+  private static final Duration LONGEST_CLOSE = Duration.ofSeconds(30);
 
   private static final Set<Database> OPEN = ConcurrentHashMap.newKeySet();
 
@@ -323,7 +327,7 @@ public final class Database implements AutoCloseable {
         readings.forEach(reading -> reading.free(rocks));
         readings.clear();
         checked.release();
-        rocks.close();
+        EngineThreads.runWithin(LONGEST_CLOSE, "close-state", rocks::close);
         batch.close();
         unlogged.close();
         tuning.close();

@@ -1,19 +1,35 @@
 package io.tidemark.store.engine.rocks.db;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidemark.store.engine.EngineException;
+import java.io.IOError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DatabaseTest {
+  @Test
+  void aCloseThatHangsIsAnErrorWhichStopsANode() {
+    var never = new Semaphore(0);
+    try {
+      assertThatThrownBy(
+              () -> EngineThreads.runWithin(Duration.ZERO, "close", never::acquireUninterruptibly))
+          .isInstanceOf(IOError.class);
+    } finally {
+      never.release();
+    }
+  }
+
   @TempDir Path temporary;
 
   @Test
