@@ -1,6 +1,6 @@
 # If every node's state was damaged and the logs were trimmed, only a backup or the archive helped
 
-Kind: loss. State: fixed where there is an archive, and otherwise an [assumption](../../docs/known-issues.md#assumptions).
+Kind: loss. State: partly fixed.
 
 **Found by** the model that mended [shared damage](shared-damage-empties-every-node.md).
 
@@ -24,12 +24,19 @@ then blocked it for good. A peer whose checkpoint was refused no longer counts (
 a state that cannot run now falls back on `SoundTables`. That merges the tables itself, and fails only as it enters the keys of a bad one. It passes over none, so it stays exact.
 Its first check that a file is the listed table compared the first key, and refused sound ones: each table of the record starts with a delete. It now compares the size and the last key.
 
+**Spans.** RocksDB's list of files keeps each table's range of its own sequence numbers through every compaction. So each flush now stores a mark that ties such a number to its position (`TableSpans`), and the list then says which versions a lost table can have held. A state that is being loaded makes no marks. Two cures follow:
+
+- For rows that are written once, `SoundTables` passes over a table that has none of the wanted versions, and the repair divides the column by time.
+- In any column, the log can stand in for a table whose span it still covers. `RewoundState` links the files into a scratch folder, strikes that table from a copy of the list, and lets RocksDB read the rest. The log is replayed from where the span begins. This needs no peer.
+
+The second cure first brought a deleted row back. A compaction had dropped the delete under a later write, which was then lost, and the replay took the key for one that came and went within a flush. So the replay now keeps every delete (`aRowThatALostTableHadHiddenDoesNotComeBack`).
+
 **The archive.** Where that fails too, or the node is alone, it [repairs its state from the archive](../repair-from-the-archive.md), and loses nothing (`ArchiveRepairIT`).
 
 **What remains without an archive.** The nodes keep their files, and `status` says that they cannot be repaired. A row may be sound somewhere and still not be read:
 
-- A missing or cut table hides every key between its ends, and another node must have those. For undated request IDs, which are hashed, that is nearly the whole column.
-- In the columns with deletes, such as balances, one in level 0 still hides all.
+- A missing or cut table hides every key between its ends, for the versions of its span. A table from before release 0.4.0 has no lower bound.
+- In the columns with deletes, such as balances, a table that is older than the log hides all versions of those keys, and one in level 0 hides all keys.
 - A state without a readable `CURRENT`, `MANIFEST` or `reach` gives nothing.
 - The node needs room for a second state, and a log that reaches from the earliest state that it uses to the latest.
 
@@ -38,7 +45,7 @@ passed over it for all other times. The known issue's test then passed. But a st
 On such a state it built a state that opened as sound and **lacked 120 of 300 request IDs**, whose resends would pay twice. `aLoadedStateDividesItsTablesByKeyAndNotByTime` keeps that case.
 The one case that was run on balances was refused by it all the same.
 
-The rest is only reasoned, and no proof that a fix is impossible. Nothing stored says which versions a table held, or when a state was loaded. The start of the history bounds the latter, but that
+**Why deletes cannot be divided by time.** Say that one state has lost an old table, and the other a newer one. A key has an old row in the second, and nothing readable in the first. Either it lies in the first's lost table, or it was deleted within the second's, and the first has since compacted row and delete away. The readable files can be the same in both cases, so any answer could lose a row or bring one back. Where the first state still has all its deletes, they could settle it. That was not built: the Java binding's reader of single tables hides deletes, and peers would have to send them.
 would help only for tables of about the last 15 minutes. A fix needs each table's span of versions recorded outside it, through every compaction, which is a new stored format. Columns with deletes need more: the Java binding's
 reader of single tables hides deletes, so a row from one state's older tables would come back although the other's newer ones deleted it.
 
@@ -48,10 +55,10 @@ prove that without knowing what a lost table held. It needs one scan of the colu
 **Test.** `DamagedStateIT.statesThatAreAllDamagedInDifferentFilesArePutTogether`, which failed before. `MosaicTest` compares the result with a model for each column,
 and under random damage to any files, or to one column of both states. 300 seeds of each were run with `SoundTables`: 202 and 135 gave the true state, and the rest were refused.
 Of the latter's first 40, 20 were put together, and 2 without it. Made to pass over bad tables, it failed 10 of 12.
-`aTableOfLevelZeroHidesOnlyItsOwnKeys` fails without it. That case was run only in process, not on real nodes. `twoStatesThatLackDifferentTablesOfOneColumnAreRefused` shows the limit, and `twoStatesThatLackDifferentTablesOfOneColumnArePutTogether` is expected to fail.
+`aTableOfLevelZeroHidesOnlyItsOwnKeys` fails without it. That case was run only in process, not on real nodes. `twoStatesThatLackDifferentTablesOfOneColumnArePutTogether` failed before the spans. `theLogStandsInForARecentTable` and `DamagedStateIT.aLoneNodeWithATrimmedLogTakesItsLostNewestTableFromThatLog` show the second cure. `twoStatesThatLackDifferentOldTablesOfBalancesArePutTogether` is expected to fail.
 
 **Cost.** Two small synced writes for each flush, which for the embedded store is each commit. Two more transfer requests, and a round trip before each repair.
-The new state has no history. It was run only on states of tens of megabytes.
+Each flush also stores a mark of about 20 bytes, of which fewer than 2,048 are kept. The new state has no history. It was run only on states of tens of megabytes.
 
 **A test that failed by chance.** `MosaicTest.eachLacksAnotherPartOfTheRecord` failed the full check, and then 17 runs of 25. In just those 17, background flushes had left the deleted
 table in level 0, which every scan of its column opens. So it met the limit that `SoundTables` has since narrowed. It now deletes tables below level 0.
