@@ -1,6 +1,6 @@
 # A lone node archived to its own disk, and `sync` vouched for that
 
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** an independent tester (a model), on 0.3.0.
 

@@ -1,6 +1,6 @@
 # A cluster that was taken over went on confirming payments
 
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** an independent tester (a model), on real nodes.
 
