@@ -122,7 +122,9 @@ final class Administration {
       return confirmRevocations(caller, request.getRevoke());
     }
     Mutation row = revocation(caller, request.getRevoke());
-    return OwnWrite.commit(replica, caller.principal(), caller.serial(), List.of(row))
+    return requireNoMember(request.getRevoke().getName())
+        .thenCompose(
+            _ -> OwnWrite.commit(replica, caller.principal(), caller.serial(), List.of(row)))
         .thenComposeAsync(
             id -> {
               LOG.info("{} revoked {} at {}", caller.principal().name(), row.key(), id);
@@ -165,11 +167,21 @@ final class Administration {
     }
     String name = Names.require("identity", request.getName());
     requireOther(name.equals(caller.principal().name()));
-    if (config.get().member(name).isPresent()) {
-      throw TidemarkException.badRequest(
-          "a node's successor keeps its name, so revoke " + name + " by serial number");
-    }
     return Revocations.ofName(name, caller.principal());
+  }
+
+  /** The log lists a new member before any configuration has its address. */
+  private CompletableFuture<Void> requireNoMember(String name) {
+    return replica
+        .report()
+        .thenAcceptAsync(
+            report -> {
+              if (config.get().member(name).isPresent()
+                  || report.members().stream().anyMatch(member -> member.name().equals(name))) {
+                throw TidemarkException.badRequest(
+                    "a node's successor keeps its name, so revoke " + name + " by serial number");
+              }
+            });
   }
 
   private static void requireOther(boolean own) {

@@ -104,7 +104,10 @@ final class RecordScans {
       int mark = RecordKey.markIn(range.from().array(), 0);
       long first = seqno(RecordKey.seqno(range.from().slice(0, mark + RecordKey.STAMP_BYTES)));
       long archivedAfter = Math.max(Math.max(after, first - 1), 0);
-      if (archivedAfter < Math.min(through, retired.seqno())) {
+      if (archivedAfter < retired.seqno()) {
+        if (archivedAfter >= through) {
+          return;
+        }
         long last =
             replay(table, range, archivedAfter, Math.min(through, retired.seqno()), page::take);
         Bytes next = RecordKey.of(range.from().slice(0, mark), last + 1, 0);

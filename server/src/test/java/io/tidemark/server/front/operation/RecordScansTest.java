@@ -3,12 +3,21 @@ package io.tidemark.server.front.operation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.Store;
+import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.embedded.EmbeddedStore;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.window.WindowLimits;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.ReadPoint;
@@ -69,6 +78,24 @@ class RecordScansTest {
     }
   }
 
+  @Test
+  void anOwnersSpanThatEndsBeforeItsFirstIdIsEmptyThoughBothAreRetired() {
+    var store = new Store(new MemoryEngine(), WindowLimits.defaults());
+    for (int seqno = 1; seqno <= 5; seqno++) {
+      store.apply(TxBatch.empty(new TxId(1, seqno)));
+    }
+    var horizon = new Horizon(1, 0, 0, 1, store.head(), 0, 0, 0, List.of());
+    var batch = new BatchWriter();
+    batch.begin(1, 6, 0);
+    batch.write(Space.of(Horizon.TABLE).key(Horizon.KEY), Json.write(horizon).array());
+    batch.endTransaction();
+    store.apply(batch.seal());
+    KeyRange fromTheFourth = RecordKey.after(Bytes.utf8("ann/"), 3);
+    ScanRequest throughTheSecond = ScanRequest.newBuilder().setAppendedThrough(2).build();
+
+    assertThat(values(page(store.snapshot(), fromTheFourth, throughTheSecond))).isEmpty();
+  }
+
   private static ScanRequest after(TxId id) {
     return ScanRequest.newBuilder()
         .addSpanIds(Wire.version(id))
@@ -80,11 +107,15 @@ class RecordScansTest {
     return values(page(store, KeyRange.ALL, request));
   }
 
-  /** Nothing is retired, so the scan needs no log and no archive. */
-  @SuppressWarnings("NullAway")
   private static Page page(EmbeddedStore store, KeyRange range, ScanRequest request) {
+    return page(store.committedSnapshot(), range, request);
+  }
+
+  /** No retired row is read, so the scan needs no log and no archive. It closes the snapshot. */
+  @SuppressWarnings("NullAway")
+  private static Page page(Snapshot snapshot, KeyRange range, ScanRequest request) {
     var page = new PageWriter(10, false, Bytes::successor);
-    try (Snapshot snapshot = store.committedSnapshot()) {
+    try (snapshot) {
       new RecordScans(null, false).read(snapshot, EVENTS, range, request, page);
     }
     return page.finish(ReadPoint.getDefaultInstance());

@@ -83,6 +83,8 @@ class MembersIT {
           .map(Replica::getName)
           .containsExactly("a-1");
     }
+    assertThat(shell.run("tidemark cert revoke --dir c --force --name b-1").output())
+        .contains("revoke b-1 by serial number");
     Shell.Result compared = shell.run("tidemark compare --dir c");
     assertThat(compared.output()).contains("b-1", "of 2 replicas");
     assertThat(compared.exitCode()).isEqualTo(1);
