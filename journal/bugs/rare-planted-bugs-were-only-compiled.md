@@ -23,6 +23,9 @@ I did not trace which other rule saved each of them. They stay, and the first th
 
 The five other rare patches had no scenario. They are in `VotingTest` and `MembershipTest`.
 
+Two more had become rare without being marked: none of 3,000 seeds caught `lease-of-old-voters` or `overlapping-changes`. `OneChangeAtATimeTest` now does.
+It also catches `change-before-own-commit`, whose patch no longer has to take out a second rule.
+
 **The old seeds** are gone, and these keep their stories.
 
 | Seed | Story | Kept by |
