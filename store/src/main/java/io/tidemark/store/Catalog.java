@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -251,6 +252,12 @@ public final class Catalog implements Catalogs {
 
   public boolean hasProcedure(String name) {
     return procedures.containsKey(name);
+  }
+
+  /** Whether both have the procedure, from one version of its application. */
+  public boolean hasSameCode(String procedure, Catalog other) {
+    String owner = procedureOwners.get(procedure);
+    return owner != null && Objects.equals(applications.get(owner), other.applications.get(owner));
   }
 
   /** Whether an application is active. Throws if this node lacks its code. */

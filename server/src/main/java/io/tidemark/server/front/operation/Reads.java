@@ -213,7 +213,7 @@ final class Reads {
       return;
     }
     Catalogs catalogs = access.catalog();
-    if (ahead > 0 && !hasQuery(catalogs.latest(), call) && hasQuery(catalogs.at(data), call)) {
+    if (ahead > 0 && isNewQuery(call.procedure(), catalogs.at(data), catalogs.latest())) {
       throw Rights.beingChanged(caller);
     }
     try {
@@ -226,8 +226,11 @@ final class Reads {
     }
   }
 
-  private static boolean hasQuery(Catalog catalog, Operation.Call call) {
-    return catalog.hasProcedure(call.procedure()) && catalog.procedure(call.procedure()).isQuery();
+  /** A query's code decides what it shows, so code that may yet be undone answers no member. */
+  private static boolean isNewQuery(String name, Catalog pending, Catalog committed) {
+    return pending.hasProcedure(name)
+        && pending.procedure(name).isQuery()
+        && !pending.hasSameCode(name, committed);
   }
 
   CompletableFuture<WriteReply> lookUp(ReplyChannel origin, LookUpRequest request) {

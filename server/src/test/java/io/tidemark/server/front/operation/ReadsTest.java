@@ -138,15 +138,28 @@ class ReadsTest {
   }
 
   @Test
+  void norDoesTheNewCodeOfAnOldQuery() {
+    Procedure<?> discreet = Procedure.query("ask", None.class, (_, _) -> "nothing");
+    var widened = new Upgrade(catalog(OWN, discreet), catalog(OWN, ASK));
+
+    assertFails(ErrorCode.UNAVAILABLE, () -> ask(NORTH, "ask", widened, ACTIVATION, BEFORE));
+    assertThat(ask(NORTH, "ask", widened, BEFORE, BEFORE)).contains("nothing");
+    assertThat(ask(NORTH, "ask", widened, ACTIVATION, ACTIVATION)).contains("told");
+  }
+
+  @Test
   void aQueryThatFindsNothingAtTheWatermarkStillAnswers() {
-    Procedure<?> misses =
+    Procedure<?> finds =
         Procedure.query(
             "ask",
             None.class,
-            (_, _) -> {
-              throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no such row");
+            (tx, _) -> {
+              if (tx.get(OWN, BUSY) == null) {
+                throw new TidemarkException(ErrorCode.NOT_FOUND, "there is no such row");
+              }
+              return "told";
             });
-    var found = new Upgrade(catalog(OWN, misses), catalog(OWN, ASK));
+    var found = new Upgrade(catalog(OWN, finds), catalog(OWN, finds));
 
     assertThat(ask(NORTH, "ask", found, ACTIVATION, BEFORE)).contains("told");
   }
