@@ -10,7 +10,7 @@ Kind: wrong answer. State: open for request IDs, and fixed for holds.
 
 **Fix for holds.** The declaration no longer frees their names. Those stay taken for one request retention, which is as long as any name is promised. A name that is a UUID of version 7 from after the upgrade is free at once.
 
-**A failed try for IDs.** Commit HASH1 went on refusing every unknown ID but a UUID of version 7. The resend was refused, but so was every new request of a bank that has IDs of its own, for good, and seven tests of such requests failed.
+**A failed try for IDs.** Commit f046239c went on refusing every unknown ID but a UUID of version 7. The resend was refused, but so was every new request of a bank that has IDs of its own, for good, and seven tests of such requests failed.
 On a cluster that had long been declared finished, those banks could not have paid from the first upgraded node on. That is worse than the bug, which takes a false declaration.
 
 **Why nothing else can work.** Take two clusters that differ only in that one ran the request under 0.1.0, was declined, and forgot it. Their states give no sign of that, and the request is the same bytes. So any rule that runs the new request on one runs the resend on the other.
