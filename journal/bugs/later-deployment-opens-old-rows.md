@@ -12,6 +12,7 @@ Kind: security. State: fixed.
 
 They also found two wrong answers nearby. A jar that had been in `lib` under 0.2.0, and was now listed, had its rows taken for plain ones, so a feed skipped them. A table that has rows in the application's layout now counts as its own.
 And the feed of an empty table that a version had left out was refused as mistyped.
+A model that read the code then saw that a key's history ended at a page with a hidden change. It now goes on in the next tenure that the caller may read.
 
 **Test.** `OldRowsIT.whoeverTakesOverATablesRowsDoesNotGetItsPast`, `anotherApplicationDoesNotOpenTheRowsOfATableThatWasDropped` and `anEmptyTableThatIsLeftOutIsNoMistypedOne`.
 `UpgradesTest.anIndexOfThePastNeedsItsRuleOfThatTime` and `rowsThatAnApplicationWroteBeforeItHadVersionsAreNotTakenForPlainOnes`.

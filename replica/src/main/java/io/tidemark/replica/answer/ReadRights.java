@@ -1,5 +1,8 @@
 package io.tidemark.replica.answer;
 
+import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
@@ -14,8 +17,6 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
-import io.tidemark.store.TablePast;
-import io.tidemark.store.engine.Revision;
 import io.tidemark.store.rights.Rights;
 import io.tidemark.store.rights.RuleReader;
 import java.util.List;
@@ -170,17 +171,14 @@ public final class ReadRights implements Reader, AutoCloseable {
     require(table.readRule(), key, "key", table.name());
   }
 
-  /** Those of a key's changes, newest first, that are not hidden by a rule of their own time. */
-  public List<Revision> shown(Table table, Bytes key, List<Revision> revisions) {
+  /** The sequence numbers at which a key's changes are not hidden by a rule of their own time. */
+  public RangeSet<Long> shownSeqnos(Table table, Bytes key) {
     Catalog latest = catalog().latest();
-    List<TablePast.Era> hidden =
+    return TreeRangeSet.create(
         latest.eras(table.name()).stream()
-            .filter(era -> !allows(era.rulesOf(latest.table(table.name())).readRule(), key))
-            .toList();
-    return revisions.stream()
-        .filter(
-            each -> hidden.stream().noneMatch(era -> era.seqnos().contains(each.version().seqno())))
-        .toList();
+            .filter(era -> allows(era.rulesOf(latest.table(table.name())).readRule(), key))
+            .map(era -> era.seqnos().canonical(DiscreteDomain.longs()))
+            .toList());
   }
 
   public void requireRange(Table table, KeyRange range) {

@@ -67,7 +67,10 @@ final class Audits {
             Table table = access.table(request.getKey().getTable(), snapshot);
             access.requireKey(table, key);
             return page(
-                at.join(), access.shown(table, key, snapshot.revisions(table, key, limit)), limit);
+                at.join(),
+                snapshot.revisions(table, key, limit),
+                access.shownSeqnos(table, key),
+                limit);
           }
         });
   }
@@ -145,19 +148,24 @@ final class Audits {
     return caller.principal().role() + "/" + caller.principal().name();
   }
 
-  private HistoryReply page(TxId at, List<Revision> revisions, int limit) {
+  private HistoryReply page(TxId at, List<Revision> revisions, RangeSet<Long> shown, int limit) {
     HistoryReply.Builder reply = HistoryReply.newBuilder().setAsOf(Wire.version(at));
     long bytes = 0;
     for (Revision revision : revisions) {
-      Value.Builder change = reply.addChangesBuilder().setVersion(Wire.version(revision.version()));
       Bytes value = revision.value();
-      if (value != null) {
-        change.setFound(true).setValue(Wire.bytes(value));
-        bytes += value.length();
+      bytes += value == null ? 0 : value.length();
+      if (shown.contains(revision.version().seqno())) {
+        Value.Builder change =
+            reply.addChangesBuilder().setVersion(Wire.version(revision.version()));
+        if (value != null) {
+          change.setFound(true).setValue(Wire.bytes(value));
+        }
       }
     }
     if (revisions.size() == limit || bytes >= Limits.PAGE_BYTES) {
-      long seqno = revisions.getLast().version().seqno() - 1;
+      RangeSet<Long> older =
+          shown.subRangeSet(Range.lessThan(revisions.getLast().version().seqno()));
+      long seqno = older.isEmpty() ? -1 : older.span().upperEndpoint() - 1;
       if (seqno >= 0) {
         var next = new TxId(replica.replicaStatus().terms().termAt(seqno), seqno);
         if (history.keeps(next)) {

@@ -133,6 +133,7 @@ class OldRowsIT {
     deploy(Rates.class);
     assertThat(answerTo(birch, replaced)).isEqualTo("secret");
     assertThat(eventsOf(birch)).containsExactly(replaced, kept);
+    assertThat(valuesOf(birch.history("rates", MARGIN, 2))).containsExactly("kept", "secret");
   }
 
   @Test
