@@ -28,4 +28,4 @@ The name was free for plain rows in 0.3.0, so only appended rows make the event.
 
 ## What it cost
 
-One more row for such a hold. A node of 0.3.0 makes no event of it.
+One more row for such a hold. It is written only [once the upgrade is finished](passing-hold-breaks-an-old-check.md).

@@ -14,6 +14,10 @@ Kind: loss. State: partly fixed.
 
 **Cost.** An older rehearsal stops at a take-over too.
 
-**Ruled out.** A cluster that stopped whenever it lost its archive would be safe, but then every outage of a bucket would stop payments.
+**A failed try.** Commit b373e40c gave each node a lease of ten minutes from its last look at the archive. `ArchiveAccessTest.aParentThatIsCutOffFromEverythingStops` then passed, and `aLongOutageWithoutATakeOverStopsNobody` failed.
+
+In both tests the old nodes see exactly the same, which is silence. So any rule that stops them in one stops them in the other. This is a trade against the promise that [no fault of the archive delays a commit](../../docs/archive.md#when-it-fails), and both cannot be kept. The promise was kept, for two reasons. A bucket's outage is far likelier than a take-over beside a running majority. And a lease only shortens the loss: what the old cluster confirms between the restored point and the lease's end is lost all the same.
+
+**Not built.** A take-over could refuse until most old voters have answered, or the operator vouches that they are stopped. After a real disaster none answers, so the operator would have to vouch every time, also in this case.
 
 **What is left.** An old majority that reaches neither its archive nor a new node cannot tell that from an outage. After `--new-authority` it does not trust the new nodes. And it confirms writes for the seconds until it hears.

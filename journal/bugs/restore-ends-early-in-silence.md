@@ -14,4 +14,6 @@ Kind: loss. State: open.
 
 **Ruled out.** Refusing whenever the folder knows a later ID would refuse most real restores, since the archive lags by its `delay`, and there is then nothing better to restore.
 
+**A failed try.** Commit b373e40c refused a restore to the end if the archive's last transaction was over a minute older than the new cluster's folder. The open test then passed, and 102 cases of sound restores were refused, as their archives end long before the present. So does every archive once an operator gets to it after a disaster. A longer limit lets a mirror lag by as much.
+
 **Why the rest has no fix.** A mirror that stopped at noon has the very bytes of an archive whose cluster was lost at noon, and that one must be restored. Only a witness outside both can tell them apart. The banks' heads are such witnesses, and get `LOST` once they reach the restored cluster.

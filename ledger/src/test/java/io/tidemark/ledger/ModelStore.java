@@ -284,6 +284,16 @@ final class ModelStore {
     }
 
     @Override
+    public boolean hasWritten(Table table, Bytes key) {
+      return new TxId(term, seqno).equals(versions.get(List.of(table.name(), key)));
+    }
+
+    @Override
+    public boolean isOnlyRelease() {
+      return keepsDatesInOrder;
+    }
+
+    @Override
     public void append(Table table, Bytes owner, Bytes value) {
       put(table, RecordKey.of(owner, seqno, appends++), value);
     }

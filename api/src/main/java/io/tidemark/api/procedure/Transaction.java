@@ -199,6 +199,11 @@ public interface Transaction extends Reader {
     return true;
   }
 
+  /** Whether no node can run an earlier release than this one any more. It may lag a moment. */
+  default boolean isOnlyRelease() {
+    return true;
+  }
+
   /**
    * Runs a step after the outermost procedure has returned, with the rights to tables of the
    * procedure that gives it. Use it for a rule that must hold whatever a caller does later in the

@@ -107,8 +107,11 @@ final class Assembly implements AutoCloseable {
   private volatile Membership members;
   private boolean exiting;
 
-  /** Whether the cluster has committed this release's protocol, so that new formats may begin. */
+  /** Whether the cluster has committed the protocol of 0.3.0, so that its formats may begin. */
   private volatile boolean isClusterUpgraded;
+
+  /** The same for this release. */
+  private volatile boolean isOnlyRelease;
 
   /** Takes over {@code storage}. If a part fails to start, those before it are stopped. */
   Assembly(
@@ -167,7 +170,7 @@ final class Assembly implements AutoCloseable {
               .withClocks(clock, RunClock.of(running::nowNanos, running::roughNanos))
               .withWallClockDoubt(clock::doubt)
               .withUndatedIdsRefusedTo(undatedIds::refuses)
-              .withClusterUpgraded(() -> isClusterUpgraded)
+              .withClusterUpgraded(() -> isClusterUpgraded, () -> isOnlyRelease)
               .withRecordIndexes(indexing.indexes()::viewOf);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       var signer =
@@ -443,6 +446,9 @@ final class Assembly implements AutoCloseable {
     members = replica.membership();
     if (!isClusterUpgraded && replica.consensus().protocol() >= Membership.HEADS_PROTOCOL) {
       isClusterUpgraded = true;
+    }
+    if (!isOnlyRelease && replica.consensus().protocol() >= Membership.NEWEST_PROTOCOL) {
+      isOnlyRelease = true;
     }
   }
 

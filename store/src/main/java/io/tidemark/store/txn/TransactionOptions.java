@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param recordIndexes serves queries
  * @param refusesUndatedIds whether the disk has no room for more of an identity's undated IDs
  * @param isClusterUpgraded whether no node can run release 0.2.0 any more
+ * @param isOnlyRelease whether none can run any earlier release than this one
  */
 public record TransactionOptions(
     Duration requestRetention,
@@ -30,7 +31,8 @@ public record TransactionOptions(
     RunClock nanoClock,
     IndexFinder recordIndexes,
     Predicate<String> refusesUndatedIds,
-    BooleanSupplier isClusterUpgraded) {
+    BooleanSupplier isClusterUpgraded,
+    BooleanSupplier isOnlyRelease) {
 
   /** Finds an application's index of its record, for a query on one version. */
   @FunctionalInterface
@@ -47,6 +49,7 @@ public record TransactionOptions(
           System::nanoTime,
           (_, _) -> null,
           _ -> false,
+          () -> true,
           () -> true);
 
   public TransactionOptions withRequestRetention(Duration retention) {
@@ -58,7 +61,8 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        isClusterUpgraded);
+        isClusterUpgraded,
+        isOnlyRelease);
   }
 
   public TransactionOptions withClocks(InstantSource wall, RunClock nanos) {
@@ -70,7 +74,8 @@ public record TransactionOptions(
         nanos,
         recordIndexes,
         refusesUndatedIds,
-        isClusterUpgraded);
+        isClusterUpgraded,
+        isOnlyRelease);
   }
 
   public TransactionOptions withWallClockDoubt(Supplier<Duration> doubt) {
@@ -82,7 +87,8 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        isClusterUpgraded);
+        isClusterUpgraded,
+        isOnlyRelease);
   }
 
   public TransactionOptions withRecordIndexes(IndexFinder indexes) {
@@ -94,7 +100,8 @@ public record TransactionOptions(
         nanoClock,
         indexes,
         refusesUndatedIds,
-        isClusterUpgraded);
+        isClusterUpgraded,
+        isOnlyRelease);
   }
 
   public TransactionOptions withUndatedIdsRefusedTo(Predicate<String> identities) {
@@ -106,10 +113,12 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         identities,
-        isClusterUpgraded);
+        isClusterUpgraded,
+        isOnlyRelease);
   }
 
-  public TransactionOptions withClusterUpgraded(BooleanSupplier upgraded) {
+  public TransactionOptions withClusterUpgraded(
+      BooleanSupplier upgraded, BooleanSupplier toThisRelease) {
     return new TransactionOptions(
         requestRetention,
         timeLimit,
@@ -118,6 +127,7 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        upgraded);
+        upgraded,
+        toThisRelease);
   }
 }

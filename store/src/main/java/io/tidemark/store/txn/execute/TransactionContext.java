@@ -664,6 +664,11 @@ final class TransactionContext implements StoredTransaction {
     return options.isClusterUpgraded().getAsBoolean();
   }
 
+  @Override
+  public boolean isOnlyRelease() {
+    return options.isOnlyRelease().getAsBoolean();
+  }
+
   /** The procedure that failed, if it is not the request's own but one that it called. */
   @Nullable String failedCallee() {
     return failedIn == null ? null : failedIn.name();
