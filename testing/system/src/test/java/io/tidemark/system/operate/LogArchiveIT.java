@@ -141,9 +141,21 @@ class LogArchiveIT {
       assertThat(shell.run("tidemark status --dir old").output())
           .contains("FAILING", "is not there");
       assertThat(nodes).allMatch(node -> logBytes(node) > 90_000_000);
+      List<File> backlog =
+          nodes.stream()
+              .flatMap(this::logFiles)
+              .filter(file -> file.getName().endsWith(".seg"))
+              .toList();
       Files.move(folder.resolve("away"), archive);
       TxId second = admin.write(note("second")).id();
-      // Megabytes a second. With no pace, a busy machine's writer may outrun its archive.
+      Await.until(
+          "the outage's log to be trimmed under writes without a pause",
+          Duration.ofMinutes(2),
+          () -> {
+            fill(admin, 5);
+            return backlog.stream().noneMatch(File::exists);
+          });
+      // Megabytes a second. A writer that outruns the archive rightly keeps the logs long.
       var pace = RateLimiter.create(4);
       Await.until(
           "the logs to be trimmed",
@@ -271,8 +283,11 @@ class LogArchiveIT {
   }
 
   private long logBytes(String node) {
-    File[] files = folder.resolve("old/" + node + "/data/log").toFile().listFiles();
-    return Stream.of(files).mapToLong(File::length).sum();
+    return logFiles(node).mapToLong(File::length).sum();
+  }
+
+  private Stream<File> logFiles(String node) {
+    return Stream.of(folder.resolve("old/" + node + "/data/log").toFile().listFiles());
   }
 
   private static void awaitProblem(TidemarkClient client, String text) {
