@@ -242,7 +242,7 @@ public final class Store {
 
   private void releaseDrained() {
     long drained = drained().seqno();
-    window.release(drained);
+    window.release(drained, limits.sparedBytes());
     releasedSeqno = drained;
     long bytes = window.bytesAbove(drained);
     if (bytes != windowBytes) { // It seldom changes, and writing it takes a fence.

@@ -65,9 +65,19 @@ final class Versions {
     return new Versions(kept.toArray(new Slice[0]), floor);
   }
 
-  /** Without the generations that end at or below {@code seqno}, but for the newest few of them. */
-  Versions without(long seqno, int spared) {
-    int kept = countAbove(seqno) + spared;
+  /**
+   * Without the generations that end at or below {@code seqno}, but for the newest few of them, as
+   * far as those fit in {@code sparedBytes}.
+   */
+  Versions without(long seqno, int spared, long sparedBytes) {
+    int kept = countAbove(seqno);
+    long room = sparedBytes;
+    for (int most = Math.min(slices.length, kept + spared); kept < most; kept++) {
+      room -= slices[kept].generation.allocatedBytes();
+      if (room < 0 && kept > 0) { // The newest may still grow.
+        break;
+      }
+    }
     return kept >= slices.length
         ? this
         : new Versions(Arrays.copyOf(slices, kept), slices[kept].lastSeqno());

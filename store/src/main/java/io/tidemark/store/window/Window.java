@@ -253,11 +253,11 @@ public final class Window {
     publish();
   }
 
-  /** Frees what the engine has, now that it is at {@code drainedSeqno}. */
-  public void release(long drainedSeqno) {
+  /** Frees what the engine has, now that it is at {@code drainedSeqno}, but for so many bytes. */
+  public void release(long drainedSeqno, long sparedBytes) {
     long seqno =
         Math.min(Math.min(drainedSeqno, committed.seqno()), Math.min(heldSeqno, queueSeqno));
-    Versions kept = versions.without(seqno, SPARED_GENERATIONS);
+    Versions kept = versions.without(seqno, SPARED_GENERATIONS, sparedBytes);
     if (kept.floor() > versions.floor()) {
       setVersions(kept);
       publish();

@@ -6,13 +6,18 @@ import io.tidemark.api.Check;
  * How far the window may run ahead of the engine before new writes are refused.
  *
  * @param versions transactions that are applied and not yet in the engine
- * @param bytes the heap that they take; four drained generations are kept on top of this
+ * @param bytes the heap that they take; {@link #sparedBytes} come on top of this
  * @param generationWrites the writes in one generation, the unit in which memory is released
  */
 public record WindowLimits(long versions, long bytes, int generationWrites) {
   public WindowLimits {
     Check.that(versions > 0 && bytes > 0, "the window has room", versions, bytes);
     Check.that(generationWrites > 0, "a generation holds a write");
+  }
+
+  /** The most heap that drained generations keep. A full one fits in the least. */
+  public long sparedBytes() {
+    return Math.max(48 << 20, bytes);
   }
 
   /**

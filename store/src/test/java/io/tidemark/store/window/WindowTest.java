@@ -51,6 +51,21 @@ class WindowTest {
     assertThat(window.findAbove(key, 0)).isNotNull();
   }
 
+  @Test
+  void drainedGenerationsOfLargeValuesAreKeptOnlyAsFarAsTheyFit() {
+    int writes = 5 * 1024;
+    for (int seqno = 1; seqno <= writes; seqno++) {
+      window.write(1, seqno, new StoredKey(TABLE.key(Bytes.ofLong(seqno))), new byte[4000]);
+    }
+    window.advance(new TxBatch(1, 1, writes, new byte[0]));
+    window.commit(new TxId(1, writes));
+
+    window.release(writes, 100 << 20);
+    assertThat(window.view().floor()).isEqualTo(1024);
+    window.release(writes, 10 << 20);
+    assertThat(window.view().floor()).isEqualTo(3 * 1024);
+  }
+
   private static List<StoredKey> twoWithOneHash() {
     Map<Integer, StoredKey> seen = new HashMap<>();
     for (long number = 0; ; number++) {

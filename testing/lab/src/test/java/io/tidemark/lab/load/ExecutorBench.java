@@ -278,7 +278,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     }
     unapplied.clear();
     follower.commit(store.committed());
-    follower.release(store.drained().seqno());
+    follower.release(store.drained().seqno(), LIMITS.sparedBytes());
   }
 
   /** Nanoseconds under each stage's name, and bytes of garbage under the name and {@code " B"}. */
