@@ -15,6 +15,10 @@ One passing read error there gave `PROCEDURE_FAILED` until a restart. One wrong 
 **Fix.** `JarInMemory` serves classes and resources. A resource's URL is spelt as before, so a library that opens the jar behind it still works, and reads the disk unchecked.
 A manifest that lacks a field is passed over, and one that differs from the state is replaced from it.
 
+**What the fix broke.** A second tester found two things within minutes. All 16 stored versions stayed loaded, so the eighth deployment of a jar of 40 MiB filled a heap of 768 MiB.
+Only the versions in use and the last two now stay loaded. And my URLs resolved an absolute path wrongly, hashed differently from the JDK's, and named the base entry of a multi-release jar.
+`JarLibraryTest` and `ApplicationLoaderTest` have a case for each.
+
 **Tests.** `ApplicationLoaderTest.noLaterDamageToAJarReachesAClassOrAResourceThatIsNotInUseYet` and `JarLibraryTest.aVersionWhoseManifestHasAWrongBitIsTakenFromTheStateAgain`, both seen to fail without the fix.
 
 **Cost.** Each loaded version takes about its jars' size of heap, and the time to unpack and pack them once.

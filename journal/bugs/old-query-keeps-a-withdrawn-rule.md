@@ -11,4 +11,8 @@ Kind: security. State: fixed.
 **Fix.** If the catalog has changed since, each key that the query reads is held against both rules. The query is refused at a key that the former shows the caller and the present one does not.
 A former query that decides by other code than its table's rule still decides alone, unless today's refuses the same call.
 
+The first form let a former rule's `FORBIDDEN` end the query, as a second tester found. That now counts as a key which the rule did not show.
+
+**Cost.** Each such key takes up to two guarded calls. That tester's query of 48,000 rows at a version before a deployment took 1.0 to 2.6 s instead of 0.06 s, on a busy machine.
+
 **Test.** `ReadsTest.anEarlierVersionsQueryShowsNoRowThatTheRuleHasSinceHidden`, seen to fail without the fix.

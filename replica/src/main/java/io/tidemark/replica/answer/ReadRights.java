@@ -159,7 +159,9 @@ public final class ReadRights implements Reader, AutoCloseable {
     return (table, key) -> {
       ReadRule before = then.table(table.name()).readRule();
       ReadRule now = catalog().table(table.name(), version).readRule();
-      if (!before.equals(now) && allows(before, key) && !allows(now, key)) {
+      if (!before.equals(now)
+          && RuleReader.verdict(() -> allows(before, key))
+          && !allows(now, key)) {
         throw TidemarkException.forbidden(
             "%s may no longer read all that this version of the query would show of %s"
                 .formatted(caller.name(), table.name()));

@@ -2,18 +2,17 @@ package io.tidemark.replica.tail;
 
 import com.google.common.collect.Range;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
-import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.OwnerRule;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.rights.RuleReader;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -21,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,11 +105,11 @@ public final class Viewer {
     }
 
     boolean allows(ReadRule rule, Bytes key) {
-      return verdict(() -> rule.allows(caller, key, rights.state));
+      return RuleReader.verdict(() -> rule.allows(caller, key, rights.state));
     }
 
     private boolean allowsOwner(OwnerRule rule, String owner) {
-      return verdict(() -> rule.allowsOwner(caller, owner, rights));
+      return RuleReader.verdict(() -> rule.allowsOwner(caller, owner, rights));
     }
 
     BitSet readableAmong(OwnerRule rule, BitSet owners, OwnerNumbers numbers) {
@@ -153,18 +151,6 @@ public final class Viewer {
           .filter(owner -> allowsOwner(rule, numbers.nameOf(owner)))
           .forEach(allowedNow::set);
       return allowedNow;
-    }
-  }
-
-  /** A rule may refuse a row by throwing, which must not end the feed. */
-  private static boolean verdict(BooleanSupplier rule) {
-    try {
-      return rule.getAsBoolean();
-    } catch (TidemarkException e) {
-      if (e.code() != ErrorCode.FORBIDDEN) {
-        throw e;
-      }
-      return false;
     }
   }
 

@@ -54,12 +54,13 @@ public final class JarExchange {
           StoredJars.versions(committed).stream()
               .map(row -> StoredJars.decode(row.value()))
               .toList();
-      Set<String> wanted = new HashSet<>();
-      stored.forEach(version -> wanted.add(version.name()));
-      Deployment.all(committed).values().forEach(each -> wanted.addAll(each.versionsInUse()));
-      library.keepLoadedOnly(wanted);
       changesRead = changes;
     }
+    Set<String> inUse = new HashSet<>();
+    Deployment.all(committed).values().forEach(each -> inUse.addAll(each.versionsInUse()));
+    Set<String> wanted = new HashSet<>(inUse);
+    stored.forEach(version -> wanted.add(version.name()));
+    library.keep(wanted, inUse);
     for (StoredVersion version : stored) {
       String name = version.name();
       if (!library.canRun(version) && mayTry(name)) {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.security.CodeSource;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -32,13 +33,14 @@ import org.jspecify.annotations.Nullable;
  * checks no checksum, and never tries a failed one again, so that read must not need the disk.
  */
 final class JarInMemory {
-  record Entry(Bytes compressed, long size, CodeSource source) {
+  record Entry(String realName, Bytes compressed, long size, CodeSource source) {
     InputStream open() {
       return new InflaterInputStream(new ByteArrayInputStream(compressed.array()));
     }
   }
 
   private final URL url;
+  private final long modifiedMillis;
   private final @Nullable Manifest manifest;
   private final Map<String, Entry> entries = new HashMap<>();
   private final URLStreamHandler handler =
@@ -47,10 +49,32 @@ final class JarInMemory {
         protected URLConnection openConnection(URL resource) throws IOException {
           return new Connection(resource);
         }
+
+        // A path that starts with a slash starts at the jar's root.
+        @Override
+        protected void parseURL(URL resolved, String spec, int start, int limit) {
+          super.parseURL(resolved, spec, start, limit);
+          if (resolved.getPath().startsWith("/")) {
+            String path = url + "!" + resolved.getPath();
+            setURL(
+                resolved, "jar", "", -1, null, null, path, resolved.getQuery(), resolved.getRef());
+          }
+        }
+
+        @Override
+        protected int hashCode(URL resource) {
+          return ofJdk(resource).hashCode();
+        }
+
+        @Override
+        protected boolean sameFile(URL one, URL other) {
+          return ofJdk(one).sameFile(other);
+        }
       };
 
   JarInMemory(Path file) throws IOException {
     url = file.toUri().toURL();
+    modifiedMillis = file.toFile().lastModified();
     try (var jar = new JarFile(file.toFile(), true, ZipFile.OPEN_READ, Runtime.version())) {
       manifest = jar.getManifest();
       for (JarEntry entry : jar.versionedStream().toList()) {
@@ -64,9 +88,11 @@ final class JarInMemory {
           throw new IOException(entry.getName() + " in " + file + " is damaged");
         }
         var source = new CodeSource(url, entry.getCodeSigners());
-        entries.put(
-            entry.getName(),
-            new Entry(Bytes.wrap(compressed.toByteArray()), entry.getSize(), source));
+        var kept =
+            new Entry(
+                entry.getRealName(), Bytes.wrap(compressed.toByteArray()), entry.getSize(), source);
+        entries.put(entry.getName(), kept);
+        entries.put(entry.getRealName(), kept);
       }
     }
   }
@@ -92,7 +118,20 @@ final class JarInMemory {
   URL resource(String name) {
     try {
       return URL.of(
-          URI.create(resourcePrefix() + UrlEscapers.urlFragmentEscaper().escape(name)), handler);
+          URI.create(
+              resourcePrefix()
+                  + UrlEscapers.urlFragmentEscaper()
+                      .escape(Objects.requireNonNull(entries.get(name)).realName())),
+          handler);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The same URL, for reading the disk. */
+  private static URL ofJdk(URL resource) {
+    try {
+      return URI.create(resource.toString()).toURL();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -122,8 +161,13 @@ final class JarInMemory {
     }
 
     @Override
+    public long getLastModified() {
+      return modifiedMillis;
+    }
+
+    @Override
     public JarFile getJarFile() throws IOException {
-      var ofFile = (JarURLConnection) URI.create(getURL().toString()).toURL().openConnection();
+      var ofFile = (JarURLConnection) ofJdk(getURL()).openConnection();
       ofFile.setUseCaches(useCaches);
       return ofFile.getJarFile();
     }

@@ -1,7 +1,9 @@
 package io.tidemark.server.app;
 
 import com.google.common.base.Throwables;
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Queues;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
@@ -32,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.TreeMap;
@@ -89,6 +92,8 @@ public final class JarLibrary implements Library {
   private final AtomicInteger additions = new AtomicInteger();
   private volatile HeldVersions holdings;
   private Set<String> wanted = Set.of();
+  private volatile Set<String> inUse = Set.of();
+  private final Queue<String> lastLoaded = Queues.synchronizedQueue(EvictingQueue.create(2));
 
   /** Copies and loads the listed jars, and takes stock of the earlier ones. */
   public JarLibrary(Path folder, List<Path> jars, BuiltIn builtIn) throws IOException {
@@ -211,6 +216,7 @@ public final class JarLibrary implements Library {
     var manifest = new Manifest(hashes, version.providers(), names, version.inLib());
     store(folder.resolve(version.name() + ".json"), Json.write(manifest).array());
     loaded.put(version.name(), applications);
+    noteLoaded(version.name());
     makeRoomFor(version.name());
     manifests.put(version.name(), manifest);
     holdings = takeStock();
@@ -218,11 +224,27 @@ public final class JarLibrary implements Library {
     LOG.info("Loaded {}, version {}, from the state", names, version.name());
   }
 
-  /** Lets go of the code of all but these versions and the listed ones, until it is asked for. */
-  synchronized void keepLoadedOnly(Set<String> versions) {
-    wanted = versions;
-    loaded.keySet().removeIf(this::isSpare);
-    loadings.keySet().removeIf(this::isSpare);
+  /** Says which versions must stay held, besides the listed ones, and which of them loaded. */
+  synchronized void keep(Set<String> held, Set<String> used) {
+    inUse = used;
+    if (!held.equals(wanted)) {
+      wanted = held;
+      loaded.keySet().removeIf(this::isSpare);
+      loadings.keySet().removeIf(this::isSpare);
+    }
+  }
+
+  /** A version's jars take heap, so its loading makes room. A failure to load stays noted. */
+  private void noteLoaded(String version) {
+    lastLoaded.add(version);
+    loaded
+        .entrySet()
+        .removeIf(
+            each ->
+                !each.getValue().isEmpty()
+                    && !inUse.contains(each.getKey())
+                    && !listed.containsValue(each.getKey())
+                    && !lastLoaded.contains(each.getKey()));
   }
 
   private void makeRoomFor(String version) {
@@ -254,6 +276,9 @@ public final class JarLibrary implements Library {
     }
     Manifest manifest = manifests.get(version);
     boolean inLib = manifest != null && Boolean.TRUE.equals(manifest.inLib());
+    if (!loaded.containsKey(version)) {
+      noteLoaded(version);
+    }
     return loaded.computeIfAbsent(version, this::loadEarlier).stream()
         .filter(each -> each.name().equals(application))
         .findAny()

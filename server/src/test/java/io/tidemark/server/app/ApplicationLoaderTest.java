@@ -178,6 +178,29 @@ class ApplicationLoaderTest {
     }
   }
 
+  @Test
+  @SuppressWarnings({"deprecation", "URLEqualsHashCode"}) // Libraries resolve and compare URLs so.
+  void aResourcesUrlBehavesAsTheJdksOwn(@TempDir Path folder) throws Exception {
+    for (String place : List.of("in/a", "in/META-INF/versions/21/a")) {
+      Files.writeString(Files.createDirectories(folder.resolve(place)).resolve("fee"), place);
+    }
+    Files.writeString(folder.resolve("in/top"), "top");
+    Files.writeString(folder.resolve("manifest"), "Multi-Release: true\n");
+    runTool(folder, "jar cfm fees.jar manifest -C in .");
+
+    try (var loader =
+        new ApplicationLoader(List.of(folder.resolve("fees.jar")), getClass().getClassLoader())) {
+      URL fee = loader.getResource("a/fee");
+      URL parsedAgain = fee.toURI().toURL();
+
+      assertThat(fee.openStream()).hasContent("in/META-INF/versions/21/a");
+      assertThat(parsedAgain.openStream()).hasContent("in/META-INF/versions/21/a");
+      assertThat(fee).isEqualTo(parsedAgain).hasSameHashCodeAs(parsedAgain);
+      assertThat(new URL(fee, "/top").openStream()).hasContent("top");
+      assertThat(fee.openConnection().getLastModified()).isPositive();
+    }
+  }
+
   /** Old and new compilers' code, with many mentions of classes that are not there. */
   @ParameterizedTest
   @ValueSource(classes = {Splitter.class, Assertions.class, ObjectMapper.class})

@@ -24,9 +24,11 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -287,13 +289,7 @@ class JarLibraryTest {
   void aVersionWhoseManifestHasAWrongBitIsTakenFromTheStateAgain(String right, String wrong)
       throws IOException {
     Bytes jar = Bytes.wrap(Files.readAllBytes(shop("")));
-    var version =
-        new StoredVersion(
-            List.of(StoredVersion.StoredJar.of(jar)),
-            List.of(Shop.class.getName()),
-            List.of("shop"),
-            false,
-            true);
+    var version = storedShop(jar);
     start().add(version, List.of(jar));
     try (Stream<Path> files = Files.walk(folder)) {
       Path manifest =
@@ -310,18 +306,42 @@ class JarLibraryTest {
   }
 
   @Test
+  void ofTheVersionsThatAreNotInUseOnlyTheLastFewStayLoaded() throws IOException {
+    JarLibrary running = start();
+    List<String> names = new ArrayList<>();
+    List<Application> loaded = new ArrayList<>();
+    for (int build = 0; build < 5; build++) {
+      Bytes jar = Bytes.wrap(Files.readAllBytes(shop("build " + build)));
+      names.add(storedShop(jar).name());
+      running.keep(Set.copyOf(names), Set.of(names.getFirst()));
+      running.add(storedShop(jar), List.of(jar));
+      loaded.add(codeOf(running, names.getLast()));
+    }
+
+    assertThat(codeOf(running, names.get(0))).isSameAs(loaded.get(0));
+    assertThat(codeOf(running, names.get(4))).isSameAs(loaded.get(4));
+    assertThat(codeOf(running, names.get(1))).isNotSameAs(loaded.get(1));
+  }
+
+  private static Application codeOf(JarLibrary library, String version) {
+    return library.find("shop", version).parts().getFirst();
+  }
+
+  private static StoredVersion storedShop(Bytes jar) {
+    return new StoredVersion(
+        List.of(StoredVersion.StoredJar.of(jar)),
+        List.of(Shop.class.getName()),
+        List.of("shop"),
+        false,
+        true);
+  }
+
+  @Test
   void aRunningNodeHoldsNoMoreVersionsThanARestartedOne() throws IOException {
     JarLibrary running = start();
     for (int build = 0; build < 260; build++) {
       Bytes jar = Bytes.wrap(Files.readAllBytes(shop("build " + build)));
-      running.add(
-          new StoredVersion(
-              List.of(StoredVersion.StoredJar.of(jar)),
-              List.of(Shop.class.getName()),
-              List.of("shop"),
-              false,
-              true),
-          List.of(jar));
+      running.add(storedShop(jar), List.of(jar));
     }
 
     assertThat(running.holdings().held().get("shop"))

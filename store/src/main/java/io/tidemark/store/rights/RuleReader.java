@@ -1,6 +1,7 @@
 package io.tidemark.store.rights;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
 import io.tidemark.api.Row;
@@ -13,6 +14,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.os.StackRoom;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,5 +58,17 @@ public record RuleReader(Catalogs catalogs, Snapshot snapshot) implements Reader
               .formatted(table.name(), table.layout()));
     }
     return table;
+  }
+
+  /** A rule may refuse a row by throwing. This makes that a plain no. */
+  public static boolean verdict(BooleanSupplier rule) {
+    try {
+      return rule.getAsBoolean();
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.FORBIDDEN) {
+        throw e;
+      }
+      return false;
+    }
   }
 }

@@ -168,7 +168,12 @@ class ReadsTest {
   void anEarlierVersionsQueryShowsNoRowThatTheRuleHasSinceHidden() {
     Procedure<?> read = Procedure.query("read", None.class, (tx, _) -> tx.get(OWN, BUSY) == null);
     var narrowed = new Upgrade(catalog(OPEN, read), catalog(OWN, read));
-    var unchanged = new Upgrade(catalog(OWN, read), catalog(OWN, read));
+    Table throwing =
+        OWN.readableBy(
+            (_, _, _) -> {
+              throw TidemarkException.forbidden("not yours");
+            });
+    var unchanged = new Upgrade(catalog(throwing, read), catalog(OWN, read));
 
     assertFails(ErrorCode.FORBIDDEN, () -> ask(NORTH, "read", narrowed, BEFORE, ACTIVATION));
     assertThat(ask(NORTH, "read", unchanged, BEFORE, ACTIVATION)).isEqualTo("true");
