@@ -147,7 +147,7 @@ public final class WritePath {
       if (able) {
         long decisions = term.decisions;
         term.sequence(nowNanos);
-        if (term.decisions > decisions) {
+        if (!leased && term.decisions > decisions) {
           term.held.onUnleasedDecision(consensus.beginRead(), last.seqno() + 1);
         }
       }

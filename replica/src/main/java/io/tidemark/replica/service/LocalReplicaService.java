@@ -146,13 +146,8 @@ public final class LocalReplicaService implements ReplicaService {
         after == null
             ? completedFuture(view)
             : watchBriefly(after, until(view)).thenApply(status -> unlessInvalid(after, status));
-    if (view == ReadView.COMMITTED) {
+    if (view != ReadView.LINEARIZABLE) {
       return includes;
-    }
-    if (view == ReadView.CURRENT) {
-      return askLeader(Proof.MAJORITY)
-          .thenCompose(vouch -> watchBriefly(vouch.committed(), Until.VISIBLE))
-          .thenCompose(_ -> includes);
     }
     return askLeader(Proof.MAJORITY)
         .thenCompose(vouch -> watchBriefly(vouch.committed(), Until.FINAL))
@@ -161,8 +156,8 @@ public final class LocalReplicaService implements ReplicaService {
 
   @Override
   public boolean isReady(ReadView view, @Nullable TxId after) {
-    if (view != ReadView.COMMITTED || after == null) {
-      return view == ReadView.COMMITTED;
+    if (view == ReadView.LINEARIZABLE || after == null) {
+      return view != ReadView.LINEARIZABLE;
     }
     TxStatus known = until(view).statusIn(replicaStatus(), after, clock.getAsLong());
     return known != null && known != TxStatus.INVALID;
