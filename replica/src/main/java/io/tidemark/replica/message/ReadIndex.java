@@ -9,9 +9,9 @@ import io.tidemark.wire.v1.Peer;
  * waiting when it was sent.
  */
 public sealed interface ReadIndex {
-  /** What the leader must hold before it answers. */
+  /** What the asker wants the leader to hold. The answer repeats it. */
   enum Proof {
-    /** Its lease: enough to say Pending. */
+    /** Its lease, which releases up to 0.3.0 ask for. They get the stronger proof all the same. */
     LEASE,
     /** A majority's replies to a round sent after the question came. This relies on no clock. */
     MAJORITY

@@ -133,7 +133,10 @@ final class Replies {
 
     Waiter(Submission write, Outcome.Applied outcome, long answeredTerm, boolean committed) {
       this.write = write;
-      this.wait = write.write.waitsFor();
+      // A later leader may have called a duplicate's ID Invalid before this resend began. Only a
+      // majority could rule that out without clocks, and its answer is the commit.
+      Write.Wait asked = write.write.waitsFor();
+      this.wait = outcome.duplicate() && asked == Write.Wait.PENDING ? Write.Wait.FINAL : asked;
       this.outcome = outcome;
       this.answeredTerm = answeredTerm;
       this.committedWhenAnswered = committed;

@@ -18,91 +18,62 @@ public final class ReadIndexClient {
   private static final long SPACING_NANOS = 1_000_000;
   private static final long REPEAT_NANOS = 100_000_000;
 
+  private record Open(long number, long deadlineNanos, CompletableFuture<Vouch> result) {}
+
   private final BiConsumer<String, ReadIndex> send;
-  private final Line forLease;
-  private final Line forMajority;
+
+  private final AtomicReference<@Nullable CompletableFuture<Vouch>> unsent =
+      new AtomicReference<>();
+  private final Deque<Open> open = new ArrayDeque<>();
+  private long number;
+  private long askedNanos = Long.MIN_VALUE / 4;
 
   public ReadIndexClient(long firstNumber, BiConsumer<String, ReadIndex> send) {
     this.send = send;
-    forLease = new Line(Proof.LEASE, firstNumber);
-    forMajority = new Line(Proof.MAJORITY, firstNumber);
+    number = firstNumber;
   }
 
   /** Any thread. The answer to a question that has not been sent yet. It is shared. */
-  public CompletableFuture<Vouch> next(Proof proof) {
-    return line(proof).next();
+  public CompletableFuture<Vouch> next() {
+    while (true) {
+      CompletableFuture<Vouch> shared = unsent.get();
+      if (shared != null) {
+        return shared;
+      }
+      var fresh = new CompletableFuture<Vouch>();
+      if (unsent.compareAndSet(null, fresh)) {
+        return fresh;
+      }
+    }
   }
 
   public void ask(@Nullable String leader, long nowNanos) {
-    forLease.ask(leader, nowNanos);
-    forMajority.ask(leader, nowNanos);
+    while (!open.isEmpty() && open.getFirst().deadlineNanos() <= nowNanos) {
+      open.removeFirst()
+          .result()
+          .completeExceptionally(
+              TidemarkException.unavailable(
+                  "no leader with a majority answered, so this node cannot vouch for an answer"));
+    }
+    long silentNanos = nowNanos - askedNanos;
+    CompletableFuture<Vouch> waiting = silentNanos < SPACING_NANOS ? null : unsent.getAndSet(null);
+    if (waiting != null) {
+      open.add(new Open(++number, nowNanos + DEADLINE_NANOS, waiting));
+    } else if (open.isEmpty() || silentNanos < REPEAT_NANOS) {
+      return;
+    }
+    askedNanos = nowNanos;
+    if (leader != null) {
+      send.accept(leader, new ReadIndex.Ask(Proof.MAJORITY, number));
+    }
   }
 
+  /** An answer also serves every earlier question, whose askers began earlier still. */
   public void answer(Vouch vouch) {
-    line(vouch.proof()).answer(vouch);
-  }
-
-  private Line line(Proof proof) {
-    return proof == Proof.LEASE ? forLease : forMajority;
-  }
-
-  private record Open(long number, long deadlineNanos, CompletableFuture<Vouch> result) {}
-
-  private final class Line {
-    private final Proof proof;
-    private final AtomicReference<@Nullable CompletableFuture<Vouch>> unsent =
-        new AtomicReference<>();
-    private final Deque<Open> open = new ArrayDeque<>();
-    private long number;
-    private long askedNanos = Long.MIN_VALUE / 4;
-
-    Line(Proof proof, long firstNumber) {
-      this.proof = proof;
-      number = firstNumber;
-    }
-
-    CompletableFuture<Vouch> next() {
-      while (true) {
-        CompletableFuture<Vouch> shared = unsent.get();
-        if (shared != null) {
-          return shared;
-        }
-        var fresh = new CompletableFuture<Vouch>();
-        if (unsent.compareAndSet(null, fresh)) {
-          return fresh;
-        }
-      }
-    }
-
-    void ask(@Nullable String leader, long nowNanos) {
-      while (!open.isEmpty() && open.getFirst().deadlineNanos() <= nowNanos) {
-        open.removeFirst()
-            .result()
-            .completeExceptionally(
-                TidemarkException.unavailable(
-                    "no leader with a majority answered, so this node cannot vouch for an answer"));
-      }
-      long silentNanos = nowNanos - askedNanos;
-      CompletableFuture<Vouch> waiting =
-          silentNanos < SPACING_NANOS ? null : unsent.getAndSet(null);
-      if (waiting != null) {
-        open.add(new Open(++number, nowNanos + DEADLINE_NANOS, waiting));
-      } else if (open.isEmpty() || silentNanos < REPEAT_NANOS) {
-        return;
-      }
-      askedNanos = nowNanos;
-      if (leader != null) {
-        send.accept(leader, new ReadIndex.Ask(proof, number));
-      }
-    }
-
-    /** An answer also serves every earlier question, whose askers began earlier still. */
-    void answer(Vouch vouch) {
-      while (vouch.number() <= number
-          && !open.isEmpty()
-          && open.getFirst().number() <= vouch.number()) {
-        open.removeFirst().result().complete(vouch);
-      }
+    while (vouch.number() <= number
+        && !open.isEmpty()
+        && open.getFirst().number() <= vouch.number()) {
+      open.removeFirst().result().complete(vouch);
     }
   }
 }

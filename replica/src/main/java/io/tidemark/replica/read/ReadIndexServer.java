@@ -3,7 +3,6 @@ package io.tidemark.replica.read;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.replica.message.ReadIndex;
 import io.tidemark.replica.message.ReadIndex.Ask;
-import io.tidemark.replica.message.ReadIndex.Proof;
 import io.tidemark.replica.status.ReplicaStatus;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,20 +38,16 @@ public final class ReadIndexServer {
 
   public void beginRounds() {
     for (Asked asked : arrived) {
-      if (asked.ask().proof() == Proof.MAJORITY && consensus.isLeader()) {
+      if (consensus.isLeader()) {
         inRound.add(new InRound(asked, consensus.term(), consensus.beginRead()));
       }
     }
+    arrived.clear();
   }
 
   public void answer(ReplicaStatus replicaStatus, long nowNanos) {
     boolean inOffice = replicaStatus.leading() && replicaStatus.hasLease(nowNanos);
-    for (Asked asked : arrived) {
-      if (inOffice && asked.ask().proof() == Proof.LEASE) {
-        vouch(asked, replicaStatus);
-      }
-    }
-    arrived.clear();
+
     while (!inRound.isEmpty()) {
       InRound first = inRound.getFirst();
       if (replicaStatus.leading() && first.term() == replicaStatus.term()) {

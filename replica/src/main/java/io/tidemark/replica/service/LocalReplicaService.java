@@ -17,7 +17,6 @@ import io.tidemark.replica.Replica;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.Lag;
 import io.tidemark.replica.flow.WriteFlow;
-import io.tidemark.replica.message.ReadIndex.Proof;
 import io.tidemark.replica.message.ReadIndex.Vouch;
 import io.tidemark.replica.propose.Proposer;
 import io.tidemark.replica.propose.Write;
@@ -118,10 +117,10 @@ public final class LocalReplicaService implements ReplicaService {
   @Override
   public CompletableFuture<TxStatus> status(TxId id) {
     try {
-      TxStatus local = replicaStatus().status(id, clock.getAsLong());
+      TxStatus local = replicaStatus().status(id);
       return local != null
           ? completedFuture(local)
-          : askLeader(Proof.LEASE).thenCompose(vouch -> statusGiven(vouch, id));
+          : askLeader().thenCompose(vouch -> statusGiven(vouch, id));
     } catch (TidemarkException notIssued) {
       return CompletableFuture.failedFuture(notIssued);
     }
@@ -149,7 +148,7 @@ public final class LocalReplicaService implements ReplicaService {
     if (view != ReadView.LINEARIZABLE) {
       return includes;
     }
-    return askLeader(Proof.MAJORITY)
+    return askLeader()
         .thenCompose(vouch -> watchBriefly(vouch.committed(), Until.FINAL))
         .thenCompose(_ -> includes);
   }
@@ -255,8 +254,8 @@ public final class LocalReplicaService implements ReplicaService {
     throw ReplicaStatus.notIssued(id);
   }
 
-  private CompletableFuture<Vouch> askLeader(Proof proof) {
-    CompletableFuture<Vouch> answer = replica.readIndexes().next(proof);
+  private CompletableFuture<Vouch> askLeader() {
+    CompletableFuture<Vouch> answer = replica.readIndexes().next();
     core.wakeIfIdle();
     return answer;
   }

@@ -145,12 +145,12 @@ public record ReplicaStatus(
   }
 
   /**
-   * The ID's status, or null if only the leader could vouch for one. Only a leader under its lease
-   * says Pending, because only it knows that nobody has reported a final status yet.
+   * The ID's final status, or null if the leader has to be asked. Only a leader that has since
+   * heard from a majority knows that nobody has reported one. A lease would rest that on clocks.
    *
-   * @throws TidemarkException {@code NOT_FOUND} if this leader knows that the ID is not issued
+   * @throws TidemarkException {@code NOT_FOUND} or {@code LOST} if the ID can have no status
    */
-  public @Nullable TxStatus status(TxId id, long nowNanos) {
+  public @Nullable TxStatus status(TxId id) {
     if (!trusted) {
       return null;
     }
@@ -158,14 +158,7 @@ public record ReplicaStatus(
     if (id.seqno() == 0 && id.term() > 0) {
       throw notIssued(id);
     }
-    TxStatus settled = finalStatus(id);
-    if (settled != null || !leading || !hasLease(nowNanos)) {
-      return settled;
-    }
-    if (id.term() == term && id.seqno() <= applied.seqno()) {
-      return TxStatus.PENDING;
-    }
-    throw notIssued(id);
+    return finalStatus(id);
   }
 
   public static TidemarkException notIssued(TxId id) {

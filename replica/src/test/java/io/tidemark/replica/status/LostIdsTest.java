@@ -34,10 +34,10 @@ class LostIdsTest {
   @Test
   void idsUpToTheRestoredPointKeepTheirStatus() {
     for (String id : List.of("1.3", "1.10", "3.20", "900.25")) {
-      assertThat(replicaStatus.status(TxId.parse(id), 0)).isEqualTo(TxStatus.COMMITTED);
+      assertThat(replicaStatus.status(TxId.parse(id))).isEqualTo(TxStatus.COMMITTED);
     }
     for (String id : List.of("1.11", "1.500", "2.11", "2000.31", "2001.31")) {
-      assertThat(replicaStatus.status(TxId.parse(id), 0)).isEqualTo(TxStatus.INVALID);
+      assertThat(replicaStatus.status(TxId.parse(id))).isEqualTo(TxStatus.INVALID);
     }
   }
 
@@ -46,7 +46,7 @@ class LostIdsTest {
     for (String text : List.of("3.21", "3.5000", "4.15", "899.22", "900.26", "1999.27")) {
       TxId id = TxId.parse(text);
       assertThat(replicaStatus.finalStatus(id)).isNull();
-      assertThatThrownBy(() -> replicaStatus.status(id, 0)).hasMessageContaining("was lost");
+      assertThatThrownBy(() -> replicaStatus.status(id)).hasMessageContaining("was lost");
       assertThatThrownBy(() -> replicaStatus.vouch(id, 0)).hasMessageContaining("was lost");
       for (Watches.Until until : Watches.Until.values()) {
         assertThat(
@@ -111,13 +111,13 @@ class LostIdsTest {
     var restored = replicaStatus(terms, new TxId(901, 12));
 
     for (String id : List.of("1.3", "1.500", "2.2", "2.6", "3.4", "4.5", "4.8")) {
-      assertThatThrownBy(() -> restored.status(TxId.parse(id), 0), id)
+      assertThatThrownBy(() -> restored.status(TxId.parse(id)), id)
           .hasMessageContaining("was lost");
     }
     for (String id : List.of("1.2", "2.3", "4.7")) {
-      assertThat(restored.status(TxId.parse(id), 0)).isEqualTo(TxStatus.COMMITTED);
+      assertThat(restored.status(TxId.parse(id))).isEqualTo(TxStatus.COMMITTED);
     }
-    assertThat(restored.status(new TxId(900, 9), 0)).isEqualTo(TxStatus.INVALID);
+    assertThat(restored.status(new TxId(900, 9))).isEqualTo(TxStatus.INVALID);
   }
 
   @Test

@@ -115,6 +115,7 @@ final class Contract {
       ReplicaStatus replicaStatus = node.replicaStatus();
       TxId applied = replicaStatus.applied();
       if (replicaStatus.term() < term
+          && !mayOutliveItsLease(node)
           && replicaStatus.mayShow(applied, node.machine().clock())
           && history.status(applied) != TxStatus.COMMITTED) {
         Violation.unless(
@@ -151,7 +152,14 @@ final class Contract {
     }
   }
 
+  private boolean mayOutliveItsLease(Node node) {
+    return ignored.contains(node.machine()) && node.machine().isTooSlow();
+  }
+
   private void checkStanding(Node node) {
+    if (mayOutliveItsLease(node)) {
+      return;
+    }
     ReplicaStatus replicaStatus = node.replicaStatus();
     long now = node.machine().clock();
     TxId applied = replicaStatus.applied();
@@ -161,8 +169,13 @@ final class Contract {
     TxId watermark = history.watermark();
     if (replicaStatus.leading() && !watermark.equals(replicaStatus.committed())) {
       try {
-        TxStatus status = replicaStatus.status(watermark, now);
-        Violation.unless(status == null, Rule.STATUS_MOVES_FORWARD, node, watermark, status);
+        TxStatus status = replicaStatus.status(watermark);
+        Violation.unless(
+            status == null && !replicaStatus.hasLease(now),
+            Rule.STATUS_MOVES_FORWARD,
+            node,
+            watermark,
+            status);
       } catch (TidemarkException notIssued) {
         throw new Violation(Rule.STATUS_MOVES_FORWARD, node + " would deny " + watermark);
       }

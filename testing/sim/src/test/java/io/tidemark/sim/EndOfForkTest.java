@@ -62,7 +62,7 @@ class EndOfForkTest {
     s.run(ofSeconds(3));
 
     assertThat(s.cluster.nodes()).noneMatch(node -> node.replicaStatus().serving());
-    assertThat(holder.running().replicaStatus().status(givenUp.id(), 0)).isNull();
+    assertThat(holder.running().replicaStatus().status(givenUp.id())).isNull();
   }
 
   @Test
@@ -93,7 +93,7 @@ class EndOfForkTest {
     for (int step = 0; step < 30; step++) {
       s.run(ofMillis(100));
       assertThat(away.running().replicaStatus().serving()).isFalse();
-      assertThat(away.running().replicaStatus().status(givenUp.id(), 0)).isNull();
+      assertThat(away.running().replicaStatus().status(givenUp.id())).isNull();
     }
   }
 

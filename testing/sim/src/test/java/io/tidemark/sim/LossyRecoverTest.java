@@ -49,7 +49,7 @@ class LossyRecoverTest {
 
     ReplicaStatus after = recoverFrom(survivor);
 
-    assertThatThrownBy(() -> after.status(id, 0)).hasMessageContaining("was lost");
+    assertThatThrownBy(() -> after.status(id)).hasMessageContaining("was lost");
   }
 
   @Test
@@ -58,7 +58,7 @@ class LossyRecoverTest {
     s.cluster.heal(followers);
     s.commit(s.leader());
 
-    assertThat(recoverFrom(s.leader()).status(id, 0)).isEqualTo(TxStatus.INVALID);
+    assertThat(recoverFrom(s.leader()).status(id)).isEqualTo(TxStatus.INVALID);
   }
 
   @Test
@@ -72,7 +72,7 @@ class LossyRecoverTest {
 
     ReplicaStatus after = recoverFrom(away);
 
-    assertThatThrownBy(() -> after.status(id, 0)).hasMessageContaining("was lost");
+    assertThatThrownBy(() -> after.status(id)).hasMessageContaining("was lost");
   }
 
   @Test
@@ -164,7 +164,7 @@ class LossyRecoverTest {
     s.run(ofSeconds(2));
     s.cluster.setTap((_, _, _) -> true);
 
-    assertThat(s.leader().running().replicaStatus().status(id, 0)).isEqualTo(TxStatus.COMMITTED);
+    assertThat(s.leader().running().replicaStatus().status(id)).isEqualTo(TxStatus.COMMITTED);
   }
 
   @Test
@@ -189,7 +189,7 @@ class LossyRecoverTest {
         .as("one hand-over at most")
         .isLessThanOrEqualTo(term + 1);
     assertThat(leader.running().replica().report().failuresSurvivable()).isZero();
-    assertThat(first.running().replicaStatus().status(id, 0)).isNull();
+    assertThat(first.running().replicaStatus().status(id)).isNull();
     assertThat(s.limitedBy(first)).contains("needs an empty data folder");
   }
 

@@ -88,9 +88,9 @@ class RestoreTest {
         new ReplicaStatus(NEW_TERM, null, false, true, mark, mark, start.terms(), mark, 0);
     for (TxId id : history.issued()) {
       if (id.compareTo(point) > 0) {
-        assertThatThrownBy(() -> replicaStatus.status(id, 0)).hasMessageContaining("was lost");
+        assertThatThrownBy(() -> replicaStatus.status(id)).hasMessageContaining("was lost");
       } else if (id.term() >= start.terms().termAt(1)) {
-        assertThat(replicaStatus.status(id, 0)).isEqualTo(history.status(id));
+        assertThat(replicaStatus.status(id)).isEqualTo(history.status(id));
       }
     }
   }

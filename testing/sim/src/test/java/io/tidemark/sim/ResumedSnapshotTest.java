@@ -162,7 +162,7 @@ class ResumedSnapshotTest {
     s.run(ofSeconds(5));
     s.commit(behind);
     assertThat(behind.running().replicaStatus().finalStatus(other)).isEqualTo(TxStatus.COMMITTED);
-    assertThatThrownBy(() -> behind.running().replicaStatus().status(lost.id(), 0))
+    assertThatThrownBy(() -> behind.running().replicaStatus().status(lost.id()))
         .hasMessageContaining("was lost");
     assertThat(s.stopOf(holder).kind()).isEqualTo(Stop.Kind.GIVEN_UP);
     assertThat(logOf(holder).last()).isEqualTo(lost.id());
