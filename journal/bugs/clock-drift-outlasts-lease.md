@@ -1,6 +1,6 @@
 # A leader whose monotonic clock runs over 1% slow may say Pending of a write that is already Invalid
 
-Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../../docs/known-issues.md#assumptions).
+Kind: wrong answer. State: fixed for statuses, and open for current reads.
 
 ## Found by
 
@@ -24,24 +24,45 @@ follower's promise as shorter, and grants a slow one less. The proof takes from 
 
 For a monotonic clock that stands still, a lease also ends by the wall clock, and when a client shows a head of a later term.
 
-## What remains
-
-If both of the leader's clocks go wrong with the cut, and no client shows it a later head, no fix is possible while a node answers from its own copy. Take two runs in which a leader is cut
-off. In one, a millisecond has passed. In the other its clock has stood still, while the rest have elected a leader and
-called its last write Invalid. It has received the same messages and reads the same time in both, so it must answer
-alike. Either it never answers without first hearing from a majority, or it is wrong in the second run. The first makes
-every current read and every Pending ID wait for a round trip between regions, which is what a linearizable read already
-offers. Nor can the others wait for its consent, or a dead leader could never be replaced.
-
 Since 0.4.0 a lease ends by whichever of the two clocks has counted more since its start. Before, the wall clock counted only where the monotonic one ran at under a quarter of its rate.
 A first try took the start to be one full lease before the end. That charged a lease which drift had already shortened twice, and a leader at 0.4 of the true rate never had one.
-`theLeaseOfALeaderWhoseClockTurnsSlowWithTheCutEndsInTimeToo` holds the fix, and `andIfItsWallClockTurnsSlowWithIt` is the known issue.
+`theLeaseOfALeaderWhoseClockTurnsSlowWithTheCutEndsInTimeToo` holds the fix.
+
+## Statuses need no clock
+
+That still left a leader whose two clocks both turn slow with the cut, as in a virtual machine that is paused. Since 0.4.0 no status rests on a lease:
+
+- A poll is told Pending, or that its ID was never issued, only after a majority has answered a round that was sent after the poll came. Such a leader had also denied commits of the next term.
+- A resend whose first attempt is still Pending waits for the final status, which takes no longer than that round.
+- A new write is still told Pending at once. Its ID did not exist when the request began, so nobody can have been told more of it.
+
+`OutlivedLeaseTest` has the poll, the denial and the resend. Each fails without the fix.
+
+## What remains, and why no fix is possible
+
+Such a leader still shows the Invalid write to a current read, and runs new writes on top of it, until its lease ends or a client shows it a later head. Those writes turn Invalid too.
+
+**The try.** Commit @TRY@ made every ID and every current read wait for a majority's answer. It was measured on seven simulated nodes, with 200 writes that were each followed by a read:
+
+| | Time to the ID | Reads that showed the write before its commit |
+| --- | --- | --- |
+| Under the lease | 0.2 ms | 165 |
+| After a round | 20.7 ms, the round trip to a majority | 0 |
+
+The next commit took it out. It is no dearer form of the same store: the ID is no longer given at once, and no write is ever visible as pending. Those two are what the store is required to do.
+
+**The argument.** Take two runs in which a leader applies a write and is cut off. In one, a millisecond passes. In the other its clocks stand still, while the rest elect a leader and call the write Invalid. Then a read arrives.
+The leader has received the same messages and reads the same times in both, so it must answer alike. In the first run the write is pending and must be visible, and in the second it must not be.
+
+The other side cannot help. It could say Invalid only once the old leader has agreed, but then no ID of a dead leader would become final. Any bounded wait is outlasted by a longer pause.
+
+`OutlivedLeaseTest.aCurrentReadDoesNotShowThatWrite` is the known issue, and `aWriteIsVisibleAsPendingBeforeAnyPeerHasAnswered` is the first run.
 
 ## Test
 
-`ClockDriftTest`. The cases of a steadily slow leader and follower were seen to fail without the fix. `aLeaderWhoseMonotonicClockHasStoppedNeverSaysPendingOfAnInvalidWrite` was expected to fail until the wall clock counted.
+`ClockDriftTest`. The cases of a steadily slow leader and follower were seen to fail without the fix. `aLeaderWhoseMonotonicClockHasStoppedNeverShowsAnInvalidWrite` was expected to fail until the wall clock counted.
 `ShownHeadsTest.aHeadOfALaterTermEndsTheLeaseOfALeaderWhoseClockHasStopped` covers the head.
 
 ## Cost
 
-None while clocks keep within 2.5% of each other. Beyond that, leases are shorter.
+A poll of an ID that is not final takes a round trip to a majority, so it more often says Committed. On a leader that has just been cut off it gets `UNAVAILABLE` after 2 s, and a resend `UNKNOWN`, where both were told Pending for 400 ms. Leases are shorter if clocks differ by over 2.5%.

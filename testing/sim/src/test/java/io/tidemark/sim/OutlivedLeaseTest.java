@@ -15,11 +15,11 @@ import org.junit.jupiter.api.Test;
 
 /** Both clocks of a leader turn slow just as it is cut off, so its lease outlives its term. */
 class OutlivedLeaseTest {
-  private static final double RATE = 0.1;
+  private static final double RATE = 0.2;
 
   private final Scenario s = new Scenario(3);
   private final Machine old = s.leader();
-  private final Bank.Move move = s.clients.newMove().as(true, 0, Bank.Kind.PLAIN);
+  private final Bank.Move move = s.clients.newMove().as(false, 0, Bank.Kind.PLAIN);
 
   @Test
   void itDoesNotCallAnInvalidWritePending() {

@@ -156,12 +156,13 @@ class ReplicationTest {
     s.cluster.setTap((_, _, message) -> !(message instanceof Message.Bulk));
     Attempt original = s.write(leader);
 
-    Attempt retry = s.write(leader, original.move());
+    Attempt retry = s.clients.write(leader.running(), List.of(original.move())).getFirst();
     s.run(ofMillis(500));
 
-    assertThat(retry.id()).isEqualTo(original.id());
-    assertThat(retry.status()).isEqualTo(TxStatus.PENDING);
+    assertThat(retry.status()).isNull();
+    assertThat(s.status(leader, original.id()).answer()).isEqualTo(TxStatus.PENDING);
     s.healAndSettle();
+    assertThat(retry.id()).isEqualTo(original.id());
     assertThat(retry.status()).isEqualTo(TxStatus.COMMITTED);
   }
 

@@ -27,7 +27,7 @@ class SimulationTest {
             "write Invalid",
             "write unknown",
             "run at the leader",
-            "duplicate Pending",
+            "duplicate Committed",
             "status Pending",
             "read CURRENT, uncommitted",
             "read LINEARIZABLE",
