@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.log.Log;
@@ -16,6 +17,7 @@ import io.tidemark.replica.message.Delegated;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.message.Sequenced.Why;
 import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.time.LedgerClock;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.txn.Outcome;
@@ -342,6 +344,11 @@ public final class WritePath {
     @Override
     public long dateAfter(long latestMillis, long wallMillis) {
       return environment.dateAfter(latestMillis);
+    }
+
+    @Override
+    public @Nullable TidemarkException objectionTo(long dateMillis, long wallMillis) {
+      return LedgerClock.objectionTo(dateMillis, wallMillis, environment.clockDoubt());
     }
 
     @Override

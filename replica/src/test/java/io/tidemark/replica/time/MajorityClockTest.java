@@ -2,13 +2,13 @@ package io.tidemark.replica.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MajorityClockTest {
   private static final List<String> VOTERS = List.of("a", "b", "c");
@@ -153,27 +153,39 @@ class MajorityClockTest {
     assertThat(clock.hasRunSteadilyFor(retention)).isTrue();
   }
 
-  @Test
-  @KnownIssue(
-      value = "A slow clock in a bare majority at a start dates payments early",
-      failsWith = "the first date")
-  void aPaymentGetsTheRightDateThoughOneOfABareMajoritysClocksIsSlow() {
-    assertFirstDateIsRight(trueMillis - 2 * DAY, trueMillis - DAY);
-  }
-
-  @Test
-  @KnownIssue(
-      value = "After a stop of over a week, payments get old dates until the time is advanced",
-      failsWith = "the first date")
-  void aPaymentGetsTheRightDateAfterALongStop() {
-    assertFirstDateIsRight(trueMillis - 8 * DAY, trueMillis);
-  }
-
-  private void assertFirstDateIsRight(long loggedMillis, long peerMillis) {
-    clock.recall(loggedMillis);
-    clock.hear("b", peerMillis, clock.stamp());
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void besideASlowClockNoPaymentIsDatedUntilThatIsSetOrAnotherIsHeard(String right) {
+    long logged = trueMillis - 2 * DAY;
+    clock.recall(logged);
+    clock.hear("b", trueMillis - DAY, clock.stamp());
     clock.update("a", VOTERS);
-    assertThat(clock.ledger().dateAfter(loggedMillis)).as("the first date").isEqualTo(trueMillis);
+
+    assertThat(objectionAfter(logged)).hasMessageContaining("86400 s apart");
+
+    clock.hear(right, trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(objectionAfter(logged)).isNull();
+    assertThat(clock.ledger().dateAfter(logged)).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void norAfterALongStopUntilTheTimeIsAdvanced() {
+    long logged = trueMillis - 8 * DAY;
+    clock.recall(logged);
+    clock.hear("b", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+
+    assertThat(objectionAfter(logged)).hasMessageContaining("advance-time");
+
+    clock.ledger().advanceTo(trueMillis);
+    assertThat(objectionAfter(logged)).isNull();
+    assertThat(clock.ledger().dateAfter(logged)).isEqualTo(trueMillis);
+  }
+
+  private Throwable objectionAfter(long loggedMillis) {
+    return LedgerClock.objectionTo(
+        clock.ledger().dateAfter(loggedMillis), clock.millis(), clock.doubt());
   }
 
   @Test

@@ -6,9 +6,16 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Suppliers;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.LedgerTime;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
 import io.tidemark.replica.time.AdvanceTime;
 import io.tidemark.replica.time.Ticks;
 import io.tidemark.store.Catalog;
@@ -21,12 +28,31 @@ import io.tidemark.store.txn.execute.Preparer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How the ledger's dates follow wall clocks that move by days. */
 class LedgerDatesTest {
   private final Scenario s = new Scenario(3);
+
+  /** Appends a row that holds nothing but its date. */
+  private record Dating(String name, List<Table> tables, List<Procedure<?>> procedures)
+      implements Application {
+    static final String NAME = "dating";
+    static final Table DATES = Table.of(NAME, Table.Layout.RECORD);
+
+    Dating() {
+      this(NAME, List.of(DATES), List.of(new Procedure<>(NAME, Integer.class, Dating::append)));
+    }
+
+    static boolean append(Transaction tx, int offset) {
+      tx.appendDated(DATES, Bytes.utf8("a/"), Bytes.wrap(new byte[LedgerTime.DATE_BYTES]), offset);
+      return true;
+    }
+  }
 
   @Test
   void dailyTicksKeepAColdStartFromTakingIdleWeeksForAJumpOfTheClocks() {
@@ -51,6 +77,54 @@ class LedgerDatesTest {
     assertThat(advance(Role.OPERATOR, ofDays(30))).isCloseTo(Duration.ZERO, ofMinutes(5));
     assertThat(advance(Role.ADMIN, ofDays(10))).isCloseTo(ofDays(10), ofMinutes(5));
     assertThat(advance(Role.ADMIN, ofDays(300))).isCloseTo(ofDays(30), ofMinutes(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT2M, false", "P8D, true"})
+  void noRowIsDatedAfterALongStepOrStopUntilTheTimeIsAdvanced(Duration gap, boolean stopped) {
+    s.world.prepareWith(LedgerDatesTest::withAdvanceTime);
+    restartAll();
+    assertThat(appendDated(s.leader())).isCompleted();
+
+    setWallClocksAhead(gap);
+    if (stopped) {
+      restartAll();
+    }
+
+    assertNoNodeDates("advance-time");
+    advance(Role.ADMIN, gap.plusDays(1));
+    assertThat(appendDated(s.leader())).isCompleted();
+    assertThat(committedDate()).isCloseTo(gap.plusNanos(s.world.now()), ofSeconds(1));
+  }
+
+  @Test
+  void norWhileTheClocksOfABareMajorityAreOverAMinuteApart() {
+    s.world.prepareWith(LedgerDatesTest::withAdvanceTime);
+    restartAll();
+
+    s.leader().setClockDoubt(ofSeconds(61));
+    assertNoNodeDates("61 s apart");
+
+    s.leader().setClockDoubt(ofSeconds(59));
+    assertThat(appendDated(s.leader())).isCompleted();
+  }
+
+  private void assertNoNodeDates(String advice) {
+    for (Machine machine : s.cluster.machines()) {
+      CompletableFuture<TxId> answer = appendDated(machine);
+      assertThat(answer).isCompletedExceptionally();
+      assertThat(answer.exceptionNow()).hasMessageContaining(advice);
+    }
+    s.commit(s.leader()); // Other writes go on.
+  }
+
+  private CompletableFuture<TxId> appendDated(Machine machine) {
+    var call = new Operation.Call(Dating.NAME, Json.write(0));
+    var answer =
+        UnjudgedWrite.commit(
+            machine.running(), Request.of(new Principal("caller", Role.ADMIN), call));
+    s.await("an answer", answer::isDone);
+    return answer;
   }
 
   /** Asks a follower to advance the time, and returns the date of the next commit. */
@@ -90,7 +164,8 @@ class LedgerDatesTest {
   private static Preparer withAdvanceTime(Node node) {
     Supplier<Catalog> catalog =
         Suppliers.memoize(
-            () -> Catalog.of(List.of(new Bank(), new AdvanceTime(node.ledgerClock()))));
+            () ->
+                Catalog.of(List.of(new Bank(), new Dating(), new AdvanceTime(node.ledgerClock()))));
     var catalogs =
         new Catalogs() {
           @Override

@@ -24,6 +24,7 @@ import io.tidemark.store.txn.execute.WaitQueue;
 import io.tidemark.store.txn.flat.FailedAdds;
 import io.tidemark.store.txn.flat.FlatKey;
 import io.tidemark.store.txn.flat.FlatRun;
+import io.tidemark.store.txn.flat.KeyAccess;
 import io.tidemark.store.txn.time.SequencerTime;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
@@ -104,6 +105,11 @@ public final class Sequencer<T> {
     default long dateAfter(long latestMillis, long wallMillis) {
       return wallMillis;
     }
+
+    /** Why no row may be given this date, or null if it is good enough. */
+    default @Nullable TidemarkException objectionTo(long dateMillis, long wallMillis) {
+      return null;
+    }
   }
 
   private final Store store;
@@ -122,6 +128,10 @@ public final class Sequencer<T> {
 
   private final SequencerTime time = new SequencerTime();
   private final VersionSlice requestRow = new VersionSlice();
+
+  /** To the open batch's date. */
+  private @Nullable TidemarkException objection;
+
   private int wokenKeys;
   private long lostRaces;
   private boolean closed;
@@ -376,6 +386,10 @@ public final class Sequencer<T> {
     if (batch.isEmpty()) {
       dateNextBatch();
     }
+    if (objection != null && run.keys().anyMatch(key -> key.dateOffset() != KeyAccess.UNDATED)) {
+      hold(contender.prepared(), new Outcome.Refused(objection));
+      return Fate.OTHER;
+    }
     if (batch.dateMillis() < run.earliestMillis()) {
       contender.prepared().attempt.isAheadOfDates = true;
       return lose(contender, null);
@@ -400,6 +414,7 @@ public final class Sequencer<T> {
     } else {
       batch.setDate(time.wallMillis(), false);
     }
+    objection = output.objectionTo(batch.dateMillis(), time.wallMillis());
   }
 
   /**
