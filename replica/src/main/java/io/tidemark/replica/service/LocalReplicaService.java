@@ -145,13 +145,8 @@ public final class LocalReplicaService implements ReplicaService {
         after == null
             ? completedFuture(view)
             : watchBriefly(after, until(view)).thenApply(status -> unlessInvalid(after, status));
-    if (view == ReadView.COMMITTED) {
+    if (view != ReadView.LINEARIZABLE) {
       return includes;
-    }
-    if (view == ReadView.CURRENT) {
-      return askLeader()
-          .thenCompose(vouch -> watchBriefly(vouch.committed(), Until.VISIBLE))
-          .thenCompose(_ -> includes);
     }
     return askLeader()
         .thenCompose(vouch -> watchBriefly(vouch.committed(), Until.FINAL))
@@ -160,8 +155,8 @@ public final class LocalReplicaService implements ReplicaService {
 
   @Override
   public boolean isReady(ReadView view, @Nullable TxId after) {
-    if (view != ReadView.COMMITTED || after == null) {
-      return view == ReadView.COMMITTED;
+    if (view == ReadView.LINEARIZABLE || after == null) {
+      return view != ReadView.LINEARIZABLE;
     }
     TxStatus known = until(view).statusIn(replicaStatus(), after, clock.getAsLong());
     return known != null && known != TxStatus.INVALID;
