@@ -136,6 +136,9 @@ final class Attempt implements Write {
     status = told;
     cluster.world().trace(node, "answers move " + move.number() + ": " + id + " " + told);
     cluster.world().tally().count((outcome.duplicate() ? "duplicate " : "write ") + told);
+    if (outcome.duplicate() && history.status(outcome.id(), watermarkAtStart) == TxStatus.PENDING) {
+      cluster.world().tally().count("duplicate of a Pending write");
+    }
     judge(outcome, told);
   }
 

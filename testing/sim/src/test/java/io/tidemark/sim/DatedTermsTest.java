@@ -141,6 +141,6 @@ class DatedTermsTest {
     s.cluster.heal(all);
 
     var status = s.leader().running().replicaStatus();
-    assertThatThrownBy(() -> status.status(lost, 0)).hasMessageContaining("was lost");
+    assertThatThrownBy(() -> status.status(lost)).hasMessageContaining("was lost");
   }
 }

@@ -27,7 +27,7 @@ class SimulationTest {
             "write Invalid",
             "write unknown",
             "run at the leader",
-            "duplicate Committed",
+            "duplicate of a Pending write",
             "status Pending",
             "read CURRENT, uncommitted",
             "read LINEARIZABLE",
