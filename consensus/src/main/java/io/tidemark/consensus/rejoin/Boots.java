@@ -8,6 +8,7 @@ import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.NodeId;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,12 @@ public final class Boots {
   /** Version 1 named a boot that was random throughout, and so has no place in the order. */
   private static final byte ENTRY_VERSION = 2;
 
+  private static final long RECOVERY_JUMP = 1000;
+  private static final long SECONDS_PER_COUNT = 4;
+
+  /** The year 2106. It leaves half of the counts, however wrong a clock is. */
+  private static final long HIGHEST_DATED_COUNT = 1 << 30;
+
   private final NodeId self;
   private final Log disk;
   private final SortedMap<NodeId, Sighting> latest = new TreeMap<>();
@@ -50,6 +57,21 @@ public final class Boots {
   public long next(RandomGenerator random) {
     long count = own().map(sighting -> sighting.boot() >> Integer.SIZE).orElse(0L) + 1;
     return count << Integer.SIZE | Integer.toUnsignedLong(random.nextInt());
+  }
+
+  /**
+   * The same start under a count that is above any which only members that a recovery gives up have
+   * heard of. An earlier recovery may be among those, so the count also follows the date.
+   */
+  public static long afterRecovery(long boot, Instant date) {
+    long byDate = Math.min(date.getEpochSecond() / SECONDS_PER_COUNT, HIGHEST_DATED_COUNT);
+    long count = Math.max((boot >> Integer.SIZE) + RECOVERY_JUMP, byDate);
+    return count << Integer.SIZE | Integer.toUnsignedLong((int) boot);
+  }
+
+  /** Whether two boots of one member are equal but for a {@linkplain #afterRecovery recovery}. */
+  static boolean isSameStart(long one, long other) {
+    return (int) one == (int) other;
   }
 
   /**

@@ -58,6 +58,8 @@ public record RecoveryOrder(
     return report.stamp() >= givenAt
         && (givenUp.contains(from.node())
             || vouched.stream()
-                .anyMatch(o -> o.node().equals(from.node()) && o.boot() != from.boot()));
+                .anyMatch(
+                    o ->
+                        o.node().equals(from.node()) && !Boots.isSameStart(o.boot(), from.boot())));
   }
 }

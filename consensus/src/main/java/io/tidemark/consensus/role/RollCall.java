@@ -26,6 +26,7 @@ import io.tidemark.consensus.state.Floors;
 import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
 import io.tidemark.log.Floor;
+import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.time.Instant;
 import java.util.List;
@@ -132,6 +133,14 @@ public final class RollCall implements RaftRole {
     Roll roll = recoverable(named, lost, now);
     if (!state.isRecovering() && awaitsArchive()) {
       copy = null; // Its term has yet to jump.
+    }
+    // An earlier release would take the new number for a new start, and call its recovery off.
+    if (!state.isRecovering()
+        && copy == null
+        && answers.values().stream().allMatch(r -> r.protocol() >= Membership.NEWEST_PROTOCOL)) {
+      state.renumberBoot(date);
+      previousPass = null;
+      passBeganAt = now;
     }
     state.setRecovery(new RecoveryOrder(roll.boots(), roll.absent(), lost, now, date));
     return planOf(roll, now);

@@ -185,7 +185,17 @@ public final class HardState {
     confirmed = false;
     recovery = null;
     startedAt = now;
-    boot = boots.next(random);
+    become(boots.next(random));
+  }
+
+  /** Outranks every boot of this member that a recovery's survivors may not have heard of. */
+  public void renumberBoot(Instant date) {
+    confirmed = false;
+    become(Boots.afterRecovery(boot, date));
+  }
+
+  private void become(long next) {
+    boot = next;
     origin = new Origin(settings.self(), boot, log.incarnation());
     witnessed = new WitnessState(boot, witnessed.vote(), witnessed.durable());
     boots.hear(origin);

@@ -4,7 +4,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +18,6 @@ class GivenUpMemberTest {
   private final Machine behind = pair.getLast();
 
   @Test
-  @KnownIssue(
-      value = "a given-up member's list of boots stops the recovered cluster",
-      failsWith = "whether the pair still serves")
   void itsReturnStopsNobodyElse() {
     s.commit(givenUp);
     s.run(ofSeconds(1));
