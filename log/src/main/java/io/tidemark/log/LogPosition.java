@@ -43,10 +43,6 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
         entry.kind() == LogEntry.Kind.RECOVERY
             ? terms.afterRecovery(entry.term(), entry.firstSeqno(), committedTermIn(entry))
             : terms.with(entry.term(), entry.firstSeqno());
-    if (entry.kind() == LogEntry.Kind.RECOVERY && entry.payload().length >= 3 * Long.BYTES) {
-      termsAfter =
-          termsAfter.doubtingFrom(ByteBuffer.wrap(entry.payload()).getLong(2 * Long.BYTES) + 1);
-    }
     MemberHistory membersAfter = members;
     if (entry.kind() == LogEntry.Kind.MEMBERS) {
       var payload = ByteBuffer.wrap(entry.payload());

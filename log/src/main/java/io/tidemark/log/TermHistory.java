@@ -58,9 +58,6 @@ public final class TermHistory {
   /** The entry at {@code seqno} gave its history this ID. */
   private record Founding(long seqno, HistoryId id) {}
 
-  /** Stands where a founding's ID would, at the first entry that a recovery left in doubt. */
-  private static final HistoryId DOUBT = HistoryId.of(new byte[HistoryId.BYTES]);
-
   // Both strictly increasing.
   private final long[] terms;
   private final long[] firstSeqnos;
@@ -182,27 +179,7 @@ public final class TermHistory {
     return foundings.stream()
         .filter(founding -> firstSeqno <= founding.seqno() && founding.seqno() <= lastSeqno)
         .map(Founding::id)
-        .filter(id -> !id.equals(DOUBT))
         .findAny();
-  }
-
-  /** This history, if nothing proved its entries from this one up to the next recovery. */
-  TermHistory doubtingFrom(long seqno) {
-    return withFounding(seqno, DOUBT);
-  }
-
-  /** Whether a recovery kept the entry without knowing what had been reported of it. */
-  public boolean isInDoubt(long seqno) {
-    return foundings.stream()
-        .filter(f -> f.id().equals(DOUBT) && f.seqno() <= seqno)
-        .anyMatch(
-            f ->
-                IntStream.range(0, size())
-                    .noneMatch(
-                        i ->
-                            gaps[i] == Gap.RECOVERY
-                                && f.seqno() <= firstSeqnos[i]
-                                && firstSeqnos[i] <= seqno));
   }
 
   /** This history, with the running hash after the first entry of its last term. */

@@ -109,13 +109,9 @@ public final class Leader implements RaftRole {
             : ByteBuffer.allocate(Long.BYTES).putLong(state.origin().boot() ^ now).array();
     boolean recovered = state.isBreakDue();
     if (recovered) {
-      boolean namesWatermark = log.membership().protocol() >= Membership.NEWEST_PROTOCOL;
-      var known = ByteBuffer.allocate((namesWatermark ? 2 : 1) * Long.BYTES + nonce.length);
-      known.putLong(state.floors().lastSharedTerm()).put(nonce);
-      if (namesWatermark) {
-        known.putLong(log.committed().seqno());
-      }
-      log.appendOwn(term, LogEntry.Kind.RECOVERY, known.array());
+      var known =
+          ByteBuffer.allocate(Long.BYTES + nonce.length).putLong(state.floors().lastSharedTerm());
+      log.appendOwn(term, LogEntry.Kind.RECOVERY, known.put(nonce).array());
     }
     if (log.members().changedAt() == 0) {
       log.appendOwn(term, LogEntry.Kind.MEMBERS, log.membership().encode());

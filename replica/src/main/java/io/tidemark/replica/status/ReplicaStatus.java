@@ -158,12 +158,6 @@ public record ReplicaStatus(
     if (id.seqno() == 0 && id.term() > 0) {
       throw notIssued(id);
     }
-    if (finalStatus(id) == TxStatus.COMMITTED && terms.isInDoubt(id.seqno())) {
-      throw TidemarkException.about(
-          ErrorCode.UNKNOWN,
-          id,
-          id + " is in doubt: a recovery kept it, and it may have been reported Invalid");
-    }
     return finalStatus(id);
   }
 

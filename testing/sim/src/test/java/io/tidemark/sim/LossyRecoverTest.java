@@ -15,7 +15,6 @@ import io.tidemark.consensus.rejoin.RecoveryPlan;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.Disk;
-import io.tidemark.replica.read.ReadView;
 import io.tidemark.replica.status.ReplicaStatus;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -273,25 +272,6 @@ class LossyRecoverTest {
       }
     }
     return files;
-  }
-
-  @Test
-  void anIdInDoubtIsNotCalledCommittedAndItsWriteIsNotShown() {
-    TxId id = strand();
-    s.cluster.heal(followers);
-    assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.INVALID);
-    Bank.State before = committedState();
-
-    ReplicaStatus after = recoverFrom(first);
-
-    assertThatThrownBy(() -> after.status(id)).hasMessageContaining("in doubt");
-    assertThat(committedState()).as("the balances").isEqualTo(before);
-  }
-
-  private Bank.State committedState() {
-    try (var state = s.leader().running().service().open(ReadView.COMMITTED, null)) {
-      return Bank.read(state);
-    }
   }
 
   private LogPosition positionOf(Machine machine, TxId id) {
