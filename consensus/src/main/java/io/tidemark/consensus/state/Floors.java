@@ -139,9 +139,6 @@ public final class Floors {
 
   /** Drops the log's last entries if a head that is being given up shows that they were undone. */
   public void dropRefutedEntries() {
-    if (breakTerm() > log.last().term()) {
-      log.dropFrom(log.committed().seqno() + 1);
-    }
     RecoveryPlan.firstRefuted(
             log.last(),
             all.stream()
