@@ -42,17 +42,18 @@ That still left a leader whose two clocks both turn slow with the cut, as in a v
 
 Such a leader still shows the Invalid write to a current read, and runs new writes on top of it, until its lease ends or a client shows it a later head. Those writes turn Invalid too.
 
-**The try.** Commit @TRY@ made every ID and every current read wait for a majority's answer. It was measured on seven simulated nodes, with 200 writes that were each followed by a read:
+**The tries.** Commit @TRY@ made every ID and every current read wait for a majority's answer, and @READS@ only the reads. The commit after each took it out. They were measured on seven simulated nodes, with 200 writes that were each followed by a read:
 
-| | Time to the ID | Reads that showed the write before its commit |
+| What waits for a round | Time to the ID | Writes that their client saw before a majority had them |
 | --- | --- | --- |
-| Under the lease | 0.2 ms | 165 |
-| After a round | 20.7 ms, the round trip to a majority | 0 |
+| Nothing | 0.2 ms | 200 |
+| Current reads | 0.2 ms | 0. The read took 21.9 ms |
+| IDs and current reads | 20.7 ms | 0 |
 
-The next commit took it out. It is no dearer form of the same store: the ID is no longer given at once, and no write is ever visible as pending. Those two are what the store is required to do.
+The cost in time would be no reason to drop a fix. But the store is required to hand out an ID right away, before it replicates, and to keep the write visible as pending until a majority holds it. The last row breaks both. The middle row breaks the second, since the round that lets the read go also brings the write to a majority. Nor does it end the bug: the result of a new write, which comes with its ID, can show the same Invalid row.
 
-**The argument.** Take two runs in which a leader applies a write and is cut off. In one, a millisecond passes. In the other its clocks stand still, while the rest elect a leader and call the write Invalid. Then a read arrives.
-The leader has received the same messages and reads the same times in both, so it must answer alike. In the first run the write is pending and must be visible, and in the second it must not be.
+**The argument.** Take two runs in which a leader applies a write and hears nothing more. In one, a millisecond passes. In the other its clocks stand still, while the rest elect a leader and call the write Invalid. Then a read, or a write that reads the same row, arrives.
+The leader has received the same messages and reads the same times in both, so it must answer alike. In the first run it must answer from the pending write without waiting for a majority, and in the second it must not.
 
 The other side cannot help. It could say Invalid only once the old leader has agreed, but then no ID of a dead leader would become final. Any bounded wait is outlasted by a longer pause.
 

@@ -1,6 +1,6 @@
 # Two nodes that started beside one slow clock refused clients' request IDs, and dated payments an hour early
 
-Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../../docs/known-issues.md#assumptions).
+Kind: wrong answer. State: fixed.
 
 **Found by** a model testing the clients on three real nodes, one of them down and one with a clock an hour slow.
 
@@ -14,15 +14,20 @@ Kind: wrong answer. State: fixed, but for a case that is now an [assumption](../
 
 **Cost.** A start reads up to 256 entries more.
 
-**What is left.** A clock that is slow by less than the time since the last write passes. Dates then stay in order, but are early until a third clock is heard.
-`status` warns of it (`TimeStatusTest`), and [no final statement changes](../ledger-time.md). No rule can pick the right clock: the nodes see the same two clocks and the same log if the other one is fast. They could refuse every
-payment instead, but then one wrong clock would stop a connected majority.
-
 **It also shortened the history.** A model that tried to break the fixes started two of three nodes, one with a clock 70 s slow, under a `history_retention` of 60 s. Once the third was heard, both said `TOO_OLD` of a version that was 17 s old, in two runs of two.
 After a step forward, a node now lets no history go until the retention has really elapsed.
 `MajorityClockTest.aSlowClockThatWinsAStartLeavesDatesInOrderIsReportedAndShortensNoHistory` covers that.
 
-**Long steps are alike.** After a stop of over a week, or a step forward of over a minute, payments get old dates until an administrator advances the time.
-The nodes see the same clocks and the same log whether the time has passed or their common source has jumped. Following a false jump cannot be undone, since dates never fall, and it would
-make spans of the future final. Refusing payments meanwhile would let a clock stop a connected majority. So no fix was built.
-`MajorityClockTest.aPaymentGetsTheRightDateThoughOneOfABareMajoritysClocksIsSlow` and `aPaymentGetsTheRightDateAfterALongStop` assert the right dates, and are expected to fail.
+## A date that may be early is refused
+
+Three cases were left: a clock that is slow by less than the time since the last write, a step forward of over a minute, and a stop of over a week. In each, payments got early dates and fell into an earlier statement.
+
+**A wrong guess** was that nothing could be done. It is true that no rule can pick the right date. The nodes see the same if the other clock is fast, or if their common source has jumped, and a date that is too late cannot be taken back. But they do know that the date is in doubt, and can refuse.
+
+**Fix.** The leader refuses a write that appends a dated row with `UNAVAILABLE`, if its date would be over a minute before the latest time that may be right. The error says what to do. Other writes go on, so that an administrator can advance the time or revoke a certificate, and a resend still gets its first outcome.
+
+**Tests.** `LedgerDatesTest.noRowIsDatedAfterALongStepOrStopUntilTheTimeIsAdvanced` and the test after it, which fail without the fix. The two known issues of `MajorityClockTest` demanded the right date at once, which the tests of a fast clock rule out. They now demand the refusal, and then the right date.
+
+**Cost.** Payments stop until an operator acts in all three cases, and also in their twins, where the dates would have been right: beside one fast clock in a bare majority that has just started, and during a false jump of most clocks. After the restore of a state that is over a week old, `advance-time` is now needed.
+
+**What is left.** A date can be up to a minute early. A write with no dated row still gets the ledger's time in the feed and for `restore --to`.
