@@ -17,7 +17,6 @@ import io.tidemark.replica.message.Delegated;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.message.Sequenced.Why;
 import io.tidemark.replica.status.ReplicaStatus;
-import io.tidemark.replica.time.LedgerClock;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.txn.Outcome;
@@ -348,7 +347,7 @@ public final class WritePath {
 
     @Override
     public @Nullable TidemarkException objectionTo(long dateMillis, long wallMillis) {
-      return LedgerClock.objectionTo(dateMillis, wallMillis, environment.clockDoubt());
+      return EarlyDates.objectionTo(dateMillis, wallMillis, environment.clockDoubt());
     }
 
     @Override

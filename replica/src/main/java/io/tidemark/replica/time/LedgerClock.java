@@ -1,9 +1,8 @@
 package io.tidemark.replica.time;
 
-import io.tidemark.api.TidemarkException;
+import io.tidemark.replica.lead.EarlyDates;
 import java.time.Duration;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The clock by which a leader dates transactions. It never goes back, so a date that is too late
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LedgerClock {
   /** The longest step forward that a running clock takes by itself. */
-  public static final Duration LONGEST_STEP = Duration.ofMinutes(1);
+  public static final Duration LONGEST_STEP = EarlyDates.TOLERANCE;
 
   /** The same after a cold start. */
   public static final Duration LONGEST_COLD_STEP = Duration.ofDays(7);
@@ -76,30 +75,6 @@ public final class LedgerClock {
     }
     isWarm |= !isInDoubt;
     return (long) millis;
-  }
-
-  /**
-   * Why no row may be given this date, or null if it is within a step of the latest time that may
-   * be the right one. A date that is too early would put a payment into the wrong statement.
-   *
-   * @param doubt by how much the clocks' time, {@code wallMillis}, may be too early
-   */
-  public static @Nullable TidemarkException objectionTo(
-      long dateMillis, long wallMillis, Duration doubt) {
-    Duration behind = Duration.ofMillis(wallMillis - dateMillis);
-    if (behind.compareTo(LONGEST_STEP) > 0) {
-      return TidemarkException.unavailable(
-          ("this write cannot be dated: the ledger's time is %d s behind the nodes' clocks. An"
-                  + " administrator must run 'tidemark advance-time', or set the clocks right")
-              .formatted(behind.toSeconds()));
-    }
-    if (doubt.compareTo(LONGEST_STEP.minus(behind)) > 0) {
-      return TidemarkException.unavailable(
-          ("this write cannot be dated: the nodes' clocks are %d s apart. An operator must set them"
-                  + " right, or start another node")
-              .formatted(doubt.toSeconds()));
-    }
-    return null;
   }
 
   /** The time to tell peers. Empty during a cold start. */

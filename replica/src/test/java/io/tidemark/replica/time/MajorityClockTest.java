@@ -2,6 +2,7 @@ package io.tidemark.replica.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.replica.lead.EarlyDates;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -184,7 +185,7 @@ class MajorityClockTest {
   }
 
   private Throwable objectionAfter(long loggedMillis) {
-    return LedgerClock.objectionTo(
+    return EarlyDates.objectionTo(
         clock.ledger().dateAfter(loggedMillis), clock.millis(), clock.doubt());
   }
 
