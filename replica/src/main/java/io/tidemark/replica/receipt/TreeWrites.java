@@ -39,9 +39,16 @@ final class TreeWrites {
   /** A node that has signed none of this many heads, which take 3 to 10 s, is not waited for. */
   private static final int RECENT_HEADS = 10;
 
+  /** An idle cluster signs the same head again and again, so there the time must count instead. */
+  private static final long RECENT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** Since when a head has been the last that a majority signed. */
+  private record Newest(SharedHead head, long sinceNanos) {}
+
   private final SigningHost host;
   private final TreeLimits limits;
   private OptionalLong lacksKeySinceNanos = OptionalLong.empty();
+  private @Nullable Newest newest;
 
   /**
    * What the decision goes by.
@@ -184,11 +191,22 @@ final class TreeWrites {
   }
 
   /** Whether a hand-over is missing that the earlier signers are still there to give. */
-  private static boolean awaitsHandOver(Facts facts) {
+  private boolean awaitsHandOver(Facts facts) {
     SignerSet before = owingHandOver(facts);
     return before != null
+        && !hasLongSignedOneHead(facts)
         && (facts.agreed.size() < RECENT_HEADS
             || facts.recentHeads().anyMatch(head -> head.hasQuorumOf(before)));
+  }
+
+  private boolean hasLongSignedOneHead(Facts facts) {
+    if (facts.agreed.isEmpty() || !facts.agreed.getLast().names(facts.own.signers())) {
+      return false;
+    }
+    if (newest == null || !newest.head.equals(facts.agreed.getLast())) {
+      newest = new Newest(facts.agreed.getLast(), facts.nowNanos);
+    }
+    return facts.nowNanos - newest.sinceNanos >= RECENT_NANOS;
   }
 
   /** The signers before the present ones, unless they have handed over, or a break lies between. */
