@@ -19,9 +19,9 @@ import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.rights.Rights;
 import io.tidemark.store.rights.RuleReader;
+import io.tidemark.store.txn.execute.KeyCheck;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +148,7 @@ public final class ReadRights implements Reader, AutoCloseable {
    * A query at an earlier version runs that version's code, which knows only its own rules. This
    * refuses a key that they show the caller and today's do not. Null if there can be none.
    */
-  public @Nullable BiConsumer<Table, Bytes> hiddenSince(Snapshot version) {
+  public @Nullable KeyCheck hiddenSince(Snapshot version) {
     if (caller.readsEverything() || version.version().seqno() >= watermark.seqno()) {
       return null;
     }
@@ -156,9 +156,15 @@ public final class ReadRights implements Reader, AutoCloseable {
     if (then.equals(catalog().latest())) {
       return null;
     }
-    return (table, key) -> {
-      ReadRule before = then.table(table.name()).readRule();
-      ReadRule now = catalog().table(table.name(), version).readRule();
+    return (table, index, key) -> {
+      ReadRule before =
+          index == null
+              ? then.table(table.name()).readRule()
+              : then.index(table.name(), index.name()).readRule();
+      ReadRule now =
+          index == null
+              ? table(table.name(), version).readRule()
+              : index(table.name(), index.name()).readRule();
       if (!before.equals(now)
           && RuleReader.verdict(() -> allows(before, key))
           && !allows(now, key)) {

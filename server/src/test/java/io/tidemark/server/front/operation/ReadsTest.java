@@ -10,7 +10,9 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.answer.ReadRights;
@@ -25,7 +27,6 @@ import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
-import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Operation;
@@ -179,6 +180,30 @@ class ReadsTest {
     assertThat(ask(NORTH, "read", unchanged, BEFORE, ACTIVATION)).isEqualTo("true");
   }
 
+  @Test
+  void norOneThatTheRuleOfItsIndexHas() {
+    var narrowed = new Upgrade(listing((_, _, _) -> true), listing(ReadRule.OWNER));
+    var unchanged = new Upgrade(listing(ReadRule.OWNER), listing(ReadRule.OWNER));
+
+    assertFails(ErrorCode.FORBIDDEN, () -> ask(NORTH, "list", narrowed, BEFORE, ACTIVATION));
+    assertThat(ask(NORTH, "list", unchanged, BEFORE, ACTIVATION)).isEqualTo("1");
+  }
+
+  private static Table listed(ReadRule ofIndex) {
+    return Table.of("listed", Table.Layout.SMALL)
+        .withIndex(new Index("by_key", (key, _) -> key, ofIndex));
+  }
+
+  private Catalog listing(ReadRule ofIndex) {
+    Table table = listed(ofIndex);
+    return catalog(
+        table,
+        Procedure.query(
+            "list",
+            None.class,
+            (tx, _) -> tx.lookup(table, table.indexes().getFirst(), BUSY, 9).size()));
+  }
+
   private static void assertFails(ErrorCode code, Executable query) {
     assertThatThrownBy(query::execute)
         .isInstanceOfSatisfying(TidemarkException.class, e -> assertThat(e.code()).isEqualTo(code));
@@ -194,7 +219,13 @@ class ReadsTest {
   private static String ask(
       Principal who, String query, Catalogs catalogs, TxId at, TxId watermark) {
     var store = new Store(new MemoryEngine(), WindowLimits.defaults());
-    store.apply(TxBatch.empty(BEFORE));
+    var first = new BatchWriter();
+    var listed = new StoredTable(listed(ReadRule.OWNER));
+    first.begin(BEFORE.term(), BEFORE.seqno(), 0);
+    first.write(listed.key(BUSY).bytes(), new byte[] {1});
+    first.write(listed.indexes().getFirst().entry(BUSY, new byte[] {1}).bytes(), new byte[0]);
+    first.endTransaction();
+    store.apply(first.seal());
     var batch = new BatchWriter();
     batch.begin(ACTIVATION.term(), ACTIVATION.seqno(), 0);
     batch.write(new StoredTable(OWN).key(BUSY).bytes(), new byte[] {1});

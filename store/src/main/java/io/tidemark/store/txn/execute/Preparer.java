@@ -44,7 +44,6 @@ import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
-import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -268,7 +267,7 @@ public final class Preparer {
       Principal caller,
       Operation.Call call,
       RetiredRecords archive,
-      @Nullable BiConsumer<Table, Bytes> keyCheck) {
+      @Nullable KeyCheck keyCheck) {
     Request request = Request.of(caller, call);
     var attempt = new Attempt<>(this, request, request, wallMillis());
     TransactionContext context =

@@ -31,6 +31,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredReader;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.IndexEntry;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.ContextLoader;
@@ -56,7 +57,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -115,7 +115,7 @@ final class TransactionContext implements StoredTransaction {
   /** The application whose procedure has called {@link #called}. */
   private @Nullable String callingApplication;
 
-  private @Nullable BiConsumer<Table, Bytes> keyCheck;
+  private @Nullable KeyCheck keyCheck;
 
   /** The procedure, called by another, in which the {@link #failure} arose. */
   private @Nullable Procedure<?> failedIn;
@@ -341,7 +341,7 @@ final class TransactionContext implements StoredTransaction {
       Retirement.requireKept(readWriteSet, table, key);
       Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
       if (keyCheck != null) {
-        keyCheck.accept(table, key);
+        keyCheck.check(table, null, key);
       }
       byte[] value =
           readWriteSet.seesNoSettingsIn(stored) ? null : stored.read(readWriteSet::value, key);
@@ -367,7 +367,8 @@ final class TransactionContext implements StoredTransaction {
   public List<Row> scan(Table table, KeyRange range, Order order, int limit) {
     try {
       return leave(
-          checked(table, enter(table).scan(readWriteSet, range, order, limit, Long.MAX_VALUE)));
+          checked(
+              table, null, enter(table).scan(readWriteSet, range, order, limit, Long.MAX_VALUE)));
     } catch (RuntimeException e) {
       throw failed(e);
     }
@@ -379,21 +380,26 @@ final class TransactionContext implements StoredTransaction {
     try {
       return leave(
           checked(
-              table, enter(table).scanIndex(readWriteSet, index, indexKeys, order, after, limit)));
+              table,
+              index,
+              enter(table).scanIndex(readWriteSet, index, indexKeys, order, after, limit)));
     } catch (RuntimeException e) {
       throw failed(e);
     }
   }
 
   /** Has each key that the run reads checked, which may throw. */
-  void checkKeysWith(@Nullable BiConsumer<Table, Bytes> check) {
+  void checkKeysWith(@Nullable KeyCheck check) {
     keyCheck = check;
   }
 
-  private List<Row> checked(Table table, List<Row> rows) {
+  private List<Row> checked(Table table, @Nullable Index index, List<Row> rows) {
     if (keyCheck != null) {
       for (Row row : rows) {
-        keyCheck.accept(table, row.key());
+        keyCheck.check(table, null, row.key());
+        if (index != null) {
+          keyCheck.check(table, index, IndexEntry.of(index, row).indexKey());
+        }
       }
     }
     return rows;
