@@ -9,7 +9,7 @@ Kind: wrong answer. State: fixed.
 **Cause.** A table that no active version declares gets a rule that admits no member, and a feed filters by that rule and moves on. Events went by the active version's types alone.
 
 **Fix.** A feed or a stream of events delivers all that comes before such a row, and then fails. The error names the place from which the reader can pass over the row on purpose.
-An activation [marks](../tenures.md) each type of event that it ends. The last version that knew the row is asked whom it concerned, so a bank that could never have seen it is not stopped. If that jar is gone or fails, every reader is stopped.
+An activation [marks](../tenures.md) each type of event that it ends. The last version that knew the row is asked whom it concerned, so a bank that could never have seen it is not stopped. If that jar is gone or fails, every reader is stopped. That is also so once any of its tables is dropped, since a tester (a model) made a feed skip again by dropping the grants.
 
 **The same mistake elsewhere.** An application that was removed under 0.3.0, and came back to an empty table, had its old rows taken for another application's, and lost their events in silence. Nothing says whose they were, so they are now refused in the same way.
 

@@ -5,9 +5,11 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -61,6 +63,7 @@ public final class TablePast {
 
   private final Map<String, Former> left = new TreeMap<>();
   private final List<Former> silenced = new ArrayList<>();
+  private final Set<String> beingDropped = new HashSet<>();
 
   TablePast() {}
 
@@ -78,6 +81,27 @@ public final class TablePast {
   /** The next version made no events of the table. */
   public void silenced(Former former) {
     silenced.add(former);
+  }
+
+  public void dropping(String table) {
+    beingDropped.add(table);
+  }
+
+  /** That version, unless a table which its rules may read has since been dropped or taken over. */
+  public Optional<Application> withItsTables(Former former) {
+    return former
+        .code()
+        .get()
+        .filter(
+            code ->
+                code.tables().stream()
+                    .map(Table::name)
+                    .noneMatch(table -> hasEndedSince(table, former.throughSeqno())));
+  }
+
+  private boolean hasEndedSince(String table, long seqno) {
+    SortedMap<Long, Optional<String>> earlier = holders.get(table);
+    return beingDropped.contains(table) || (earlier != null && earlier.lastKey() >= seqno);
   }
 
   /** Each time that a version of the application has left out a type of event. */

@@ -33,7 +33,6 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The pages of a plain feed: transactions, with the changes that one reader may see.
@@ -206,7 +205,7 @@ final class ChangePages implements FeedPages<FeedPage> {
             case OTHER, UNKNOWN -> !reader.readsEverything();
           };
       if (hasNoRule) {
-        leftOut.accept(leftOutOf(table, era, catalog.past().lastToLeave(table)));
+        leftOut.accept(leftOutOf(table, era, catalog.past()));
       }
       rows.addAll(sight.rows(span, era.rulesOf(declared), era.seqnos()));
     }
@@ -214,10 +213,13 @@ final class ChangePages implements FeedPages<FeedPage> {
   }
 
   /** Whoever names a table is told of any row. Others are told of those that were once theirs. */
-  private LeftOut leftOutOf(String table, TablePast.Era era, TablePast.@Nullable Former former) {
+  private LeftOut leftOutOf(String table, TablePast.Era era, TablePast past) {
+    TablePast.Former former = past.lastToLeave(table);
     return selection.allTables() && former != null && era.seqnos().contains(former.throughSeqno())
         ? new LeftOut(
-            table, era.seqnos().intersection(Range.atMost(former.throughSeqno())), former.code())
+            table,
+            era.seqnos().intersection(Range.atMost(former.throughSeqno())),
+            () -> past.withItsTables(former))
         : new LeftOut(table, era.seqnos(), Optional::empty);
   }
 

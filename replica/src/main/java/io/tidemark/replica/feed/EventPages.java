@@ -124,7 +124,11 @@ final class EventPages implements FeedPages<EventPage> {
                 ? !tablesWithEvents.contains(former.table()) && era.seqnos().isConnected(then)
                 : era.seqnos().contains(former.throughSeqno());
         if (isLeftOut) {
-          found.add(new LeftOut(former.table(), era.seqnos().intersection(then), former.code()));
+          found.add(
+              new LeftOut(
+                  former.table(),
+                  era.seqnos().intersection(then),
+                  () -> past.withItsTables(former)));
         }
       }
     }

@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * feed cannot come back to what it passes over, so it stops before one that its reader may be owed.
  *
  * <p>The version that knew the rows is asked only whom they concern. It shows nothing, since an
- * admin may have replaced it for what it showed. If it is gone or fails, every row counts.
+ * admin may have replaced it for what it showed. If it is gone, fails or has lost a table, every
+ * row counts.
  */
 record LeftOut(String table, Range<Long> seqnos, Supplier<Optional<Application>> code) {
   Optional<LoggedRow> firstRow(DecodedSpan span, FeedPosition after, Viewer.Sight sight) {

@@ -32,9 +32,9 @@ import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 
 /**
  * Rewrites a jar's class, one method at a time, so that it obeys a {@link Brake} and meets {@link
@@ -54,7 +54,10 @@ final class ClassRewriter implements CodeTransform {
   private final CodeAttribute original;
   private final boolean mayGrow;
   private final boolean isInitialiser;
-  private final Set<Label> passed = new HashSet<>();
+  private final List<CodeElement> seen = new ArrayList<>();
+
+  /** Each label's place among those. */
+  private final Map<Label, Integer> passed = new HashMap<>();
 
   private ClassRewriter(CodeAttribute original) {
     this.original = original;
@@ -88,10 +91,10 @@ final class ClassRewriter implements CodeTransform {
   public void accept(CodeBuilder code, CodeElement element) {
     switch (element) {
       case LabelTarget target -> {
-        passed.add(target.label());
+        passed.put(target.label(), seen.size());
         code.with(target);
       }
-      case BranchInstruction jump when mayGrow && passed.contains(jump.target()) ->
+      case BranchInstruction jump when mayGrow && needsBrake(jump) ->
           code.invokestatic(BRAKE, "obey", MTD_void).with(jump);
       case ReturnInstruction end when isInitialiser ->
           code.invokestatic(BRAKE, "leaveInitialiser", MTD_void).with(end);
@@ -107,6 +110,12 @@ final class ClassRewriter implements CodeTransform {
                           .toArray(ConstantDesc[]::new)));
       default -> code.with(element);
     }
+    seen.add(element);
+  }
+
+  private boolean needsBrake(BranchInstruction jump) {
+    Integer start = passed.get(jump.target());
+    return start != null && !CountedLoop.isOne(seen.subList(start, seen.size()));
   }
 
   @Override

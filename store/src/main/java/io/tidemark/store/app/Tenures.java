@@ -157,7 +157,11 @@ final class Tenures {
             .held(table, Json.readStored(row.value(), Before.class).application(), seqno - 1);
       } else if (key.startsWith(LEFT)) {
         Mark mark = Json.readStored(row.value(), Mark.class);
-        catalog.past().left(former(key.substring(LEFT.length()), mark, seqno, library));
+        String table = key.substring(LEFT.length());
+        catalog.past().left(former(table, mark, seqno, library));
+        if (TableDrop.of(table, state) != null) {
+          catalog.past().dropping(table);
+        }
       } else if (key.startsWith(SILENCED)) {
         Mark mark = Json.readStored(row.value(), Mark.class);
         String table = key.substring(SILENCED.length(), key.lastIndexOf('/'));

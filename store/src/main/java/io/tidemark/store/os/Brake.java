@@ -22,7 +22,9 @@ public final class Brake {
   private static final Object LOCK = new Object();
   private static final Map<Thread, Runnable> ORDERS = new ConcurrentHashMap<>();
   private static final Map<Thread, Initialising> INITIALISING = new ConcurrentHashMap<>();
-  private static volatile boolean anyOrders;
+
+  /** A bit for each thread ID with an order, modulo 64, so that a stuck run slows few others. */
+  private static volatile long ordered;
 
   private final Thread thread = Thread.currentThread();
   private boolean isOver;
@@ -67,7 +69,7 @@ public final class Brake {
       wasApplied = true;
       synchronized (LOCK) {
         ORDERS.put(thread, action);
-        anyOrders = true;
+        noteOrders();
       }
     }
   }
@@ -76,7 +78,7 @@ public final class Brake {
   public void withdrawOrder() {
     synchronized (LOCK) {
       ORDERS.remove(thread);
-      anyOrders = !ORDERS.isEmpty();
+      noteOrders();
     }
   }
 
@@ -91,7 +93,7 @@ public final class Brake {
 
   /** Costs one read while no run has an order. */
   public static void obey() {
-    if (anyOrders) {
+    if (ordered != 0 && (ordered & bitOf(Thread.currentThread())) != 0) {
       Runnable order = ORDERS.get(Thread.currentThread());
       if (order != null && !INITIALISING.containsKey(Thread.currentThread())) {
         order.run();
@@ -119,5 +121,13 @@ public final class Brake {
         thread.interrupt();
       }
     }
+  }
+
+  private static void noteOrders() {
+    ordered = ORDERS.keySet().stream().mapToLong(Brake::bitOf).reduce(0, (all, bit) -> all | bit);
+  }
+
+  private static long bitOf(Thread thread) {
+    return 1L << (thread.threadId() % Long.SIZE);
   }
 }

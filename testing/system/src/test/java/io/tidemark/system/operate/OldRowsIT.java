@@ -180,6 +180,10 @@ class OldRowsIT {
     assertThat(feedOf(birch, List.of())).containsExactly("public");
     assertThatThrownBy(() -> eventsOf(alder)).hasMessageContaining("table notices");
     assertThatThrownBy(() -> feedOf(alder, List.of())).hasMessageContaining("table notices");
+
+    shell.ok("tidemark table drop --dir c notices"); // It may have held grants.
+    assertThatThrownBy(() -> eventsOf(birch)).hasMessageContaining("table notices");
+    assertThatThrownBy(() -> feedOf(birch, List.of())).hasMessageContaining("table notices");
   }
 
   @Test

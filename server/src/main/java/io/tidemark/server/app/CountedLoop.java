@@ -1,0 +1,52 @@
+package io.tidemark.server.app;
+
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Instruction;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.instruction.BranchInstruction;
+import java.lang.classfile.instruction.IncrementInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.LabelTarget;
+import java.lang.classfile.instruction.LoadInstruction;
+import java.lang.classfile.instruction.StoreInstruction;
+import java.util.List;
+
+/**
+ * Recognises {@code for (…; i < n; i++)} around plain arithmetic. Such a loop ends by itself and
+ * takes no memory, and a brake in it would keep the compiler from vectorising it.
+ */
+final class CountedLoop {
+  private CountedLoop() {}
+
+  /** Takes the code from a backward jump's target up to that jump. */
+  static boolean isOne(List<CodeElement> loop) {
+    List<Instruction> body =
+        loop.stream().filter(Instruction.class::isInstance).map(Instruction.class::cast).toList();
+    return !body.isEmpty()
+        && body.getFirst() instanceof LoadInstruction counter
+        && body.getLast() instanceof IncrementInstruction step
+        && step.slot() == counter.slot()
+        && step.constant() == 1
+        && body.stream().filter(each -> writes(each, step.slot())).count() == 1
+        && body.stream().filter(BranchInstruction.class::isInstance).findFirst().orElse(step)
+            instanceof BranchInstruction exit
+        && exit.opcode() == Opcode.IF_ICMPGE
+        && loop.stream()
+            .noneMatch(each -> each instanceof LabelTarget at && at.label().equals(exit.target()))
+        && body.stream().noneMatch(CountedLoop::mayAllocate);
+  }
+
+  private static boolean writes(Instruction instruction, int slot) {
+    return (instruction instanceof StoreInstruction store && store.slot() == slot)
+        || (instruction instanceof IncrementInstruction step && step.slot() == slot);
+  }
+
+  private static boolean mayAllocate(Instruction instruction) {
+    return switch (instruction.opcode().kind()) {
+      case INVOKE_DYNAMIC, NEW_OBJECT, NEW_PRIMITIVE_ARRAY, NEW_REF_ARRAY, NEW_MULTI_ARRAY -> true;
+      default ->
+          instruction instanceof InvokeInstruction call
+              && !call.owner().name().equalsString("java/lang/Math");
+    };
+  }
+}
