@@ -15,8 +15,8 @@ The disks cannot help, as they are what went back. The date does not go back.
 
 ## The decision
 
-A pre-vote says whether its voter is such a member, and gives its date. The candidate takes the earliest date of its majority, so one fast clock uses up nothing. The term is that date's second, counted from 1970 or from the last recovery or restore.
-Recoveries count 100 terms a second and restores 1,000, so each still passes all terms that it cannot see. Nodes wait 2 s after a start, so two starts never share a second.
+A pre-vote says whether its voter is such a member, and gives its date. The candidate takes the earliest date of its majority, so one fast clock uses up nothing. The term is that date's second, counted from 1970.
+Recoveries count 100 terms a second and restores 1,000, so their terms are above every such second, and after them the date has no effect. Counting on from the last of those was [a mistake](bugs/dated-term-passes-a-recovery.md). Nodes wait 2 s after a start, so two starts never share a second.
 
 The size of a jump no longer shows a recovery. So a recovery's term goes into the vote file, and travels with every message, until a commit follows it.
 It decides only whether the next leader writes a break. Restoring the recovery's right to give up floors from the disk would have let a restarted member of the losing side vote.
@@ -28,13 +28,12 @@ The disaster seeds now seldom issue an ID twice: the planted bug that compares h
 
 - Terms have ten digits after the first restart of a majority, so the difference of two terms does not count elections.
 - The vote file has a version 4 while a recovery is under way. A vote has up to 9 more bytes.
-- In a restored or recovered cluster, a recovery whose administrator's clock is behind that restore or recovery can take a term below one that lost members have used.
-- A lone node whose clock is a year fast takes a term that a restore passes only nine hours after the cluster's own restore. A cluster that was never restored is far below that.
 
 ## What is left
 
-An ID can still be issued again in three cases, in each of which the cluster has also lost commits unnoticed.
+An ID can still be issued again in four cases, in each of which the cluster has also lost commits unnoticed.
 
+- The cluster has been recovered or restored before.
 - The upgrade from 0.3.0 was not finished when the images were made.
 - A wall clock of the electing majority is as old as the images, or all were fast at an earlier start.
 - The leader and a majority are resumed together with their memory and their clocks, and so hold no election.

@@ -10,7 +10,7 @@ Kind: loss. State: fixed.
 
 **Fix.** A cluster that has already archived in that place records no moment. A restore then counts it from its own restore on, and asks for `--incarnation` if the parent was running too.
 
-**The same mistake elsewhere.** Without a record, the cluster's last term stood for the time of its restore. [Terms from the date](../dated-terms.md) make that too late, so the restore's own mark is read.
+**The same mistake elsewhere.** Without a record, the cluster's last term stood for the time of its restore. Any jump of the term makes that too late, so the restore's own mark is read.
 
 **Tests.** `AbandonedRestoreTest.butNotIfTheClusterWasArchivingAllAlong` and `aLateTermDoesNotMakeAClusterSeemYounger` failed without the fix.
 

@@ -1,7 +1,5 @@
 package io.tidemark.consensus.rejoin;
 
-import static io.tidemark.consensus.rejoin.DatedTerms.MILLIS_PER_RECOVERY_TERM;
-
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
@@ -25,6 +23,8 @@ public record RecoveryOrder(
   /** More terms than the lost members can have begun unseen, unless by a recovery of their own. */
   public static final long TERM_JUMP = 1000;
 
+  private static final long MILLIS_PER_TERM = 10;
+
   /** The nodes of one recovery each add their jump, which can put its term this far ahead. */
   private static final long MOST_OWN_JUMPS = Membership.MAX_MEMBERS * TERM_JUMP;
 
@@ -44,11 +44,11 @@ public record RecoveryOrder(
    */
   public long termAfter(long highest, @Nullable TxId incarnation) {
     long first = incarnation == null ? 0 : incarnation.term();
-    long byDate = first + (date.toEpochMilli() - first) / MILLIS_PER_RECOVERY_TERM;
+    long byDate = first + (date.toEpochMilli() - first) / MILLIS_PER_TERM;
     if (byDate >= Math.max(first, highest - MOST_OWN_JUMPS)) {
       return Math.max(highest + TERM_JUMP, byDate);
     }
-    long secondsBehind = (highest - byDate) / (1000 / MILLIS_PER_RECOVERY_TERM);
+    long secondsBehind = (highest - byDate) / (1000 / MILLIS_PER_TERM);
     return highest + TERM_JUMP + SECONDS_PER_DAY - secondsBehind % SECONDS_PER_DAY;
   }
 

@@ -10,7 +10,6 @@ import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.Sighting;
 import io.tidemark.consensus.rejoin.Boots;
-import io.tidemark.consensus.rejoin.DatedTerms;
 import io.tidemark.consensus.rejoin.LostTime;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.consensus.rejoin.Roll;
@@ -299,10 +298,13 @@ public final class HardState {
   /**
    * Moves past all terms that the cluster can have used before this date, so that members on old
    * images issue no ID again. Release 0.3.0 would take such a jump for a recovery's.
+   *
+   * <p>The seconds since 1970 stay far below the term of any recovery or restore. Terms that went
+   * on with the date after one of those would in time pass the next, which must stay above them.
    */
   public void passTermsBefore(Instant date) {
     if (log.committedProtocol() >= Membership.NEWEST_PROTOCOL) {
-      enter(DatedTerms.afterStart(log.terms(), date) - 1);
+      enter(date.getEpochSecond() - 1);
     }
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.known.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +96,26 @@ class DatedTermsTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "Old images of a cluster that was once recovered hold a term again",
+      failsWith = "the second term")
+  void andOneThatWasOnceRecovered() {
+    Scenario s = recovered();
+    List<Machine> all = s.cluster.machines();
+    all.forEach(Machine::backUp);
+    var terms = new ArrayList<Long>();
+    while (terms.size() < 2) {
+      all.forEach(Machine::powerOff);
+      s.run(ofSeconds(1));
+      all.forEach(Machine::restoreBackup);
+      s.cluster.heal(all);
+      terms.add(s.term());
+    }
+
+    assertThat(terms.getLast()).as("the second term").isGreaterThan(terms.getFirst());
+  }
+
+  @Test
   void oneFastClockDoesNotTakeTheTermIntoTheFuture() {
     var s = new Scenario(3);
     Machine fast = s.leader();
@@ -105,6 +126,31 @@ class DatedTermsTest {
     assertThat(s.term())
         .isBetween(
             Node.EPOCH.getEpochSecond(), s.allBut(fast).getFirst().wallClock().getEpochSecond());
+  }
+
+  @Test
+  void aRecoveredClusterStaysBelowALaterRecoveryHoweverLateItRestarts() {
+    Scenario s = recovered();
+    long recovery = s.term();
+    s.cluster.machines().forEach(Machine::powerOff);
+    s.cluster.machines().forEach(machine -> machine.setWallClockError(ofDays(1000)));
+    s.cluster.heal(s.cluster.machines());
+
+    assertThat(s.term()).isLessThan(recovery + RecoveryOrder.TERM_JUMP);
+  }
+
+  private static Scenario recovered() {
+    var s = new Scenario(3);
+    s.allowForks();
+    List<Machine> all = s.cluster.machines();
+    s.allBut(s.leader()).forEach(Machine::wipe);
+    all.forEach(Machine::powerOff);
+    s.cluster.heal(all);
+    s.run(ofSeconds(2));
+    all.forEach(machine -> s.recover(machine, all));
+    s.commit(s.leader());
+    s.run(ofSeconds(2));
+    return s;
   }
 
   @Test

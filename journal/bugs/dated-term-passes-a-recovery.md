@@ -1,0 +1,15 @@
+# A given-up side's term passed that of a later recovery
+
+Kind: wrong answer. State: fixed.
+
+**Found by** an independent tester (a model), on real nodes at 8f3ecda8. No release had it.
+
+**How it showed.** A cluster was recovered twice. A day later the given-up machines restarted and wrote. The recovered cluster called that ID Invalid, and stopped at its head. A spare folder also refused the backup of a restored cluster that had restarted.
+
+**Cause.** [Dated terms](../dated-terms.md) counted on from the last recovery or restore. A later one passes the terms of its own moment, but the side that it replaces goes on counting.
+
+**Fix.** They count only from 1970, and so never reach a recovery's or a restore's term.
+
+**Test.** `DatedTermsTest.aRecoveredClusterStaysBelowALaterRecoveryHoweverLateItRestarts`.
+
+**Cost.** A cluster that has been recovered or restored can issue an ID again on old images, as under 0.3.0. Spacing those terms much wider would leave room for the date, and is left to try.
