@@ -42,7 +42,7 @@ That still left a leader whose two clocks both turn slow with the cut, as in a v
 
 Such a leader still shows the Invalid write to a current read, and runs new writes on top of it, until its lease ends or a client shows it a later head. Those writes turn Invalid too.
 
-**The tries.** Commit @TRY@ made every ID and every current read wait for a majority's answer, and @READS@ only the reads. The commit after each took it out. They were measured on seven simulated nodes, with 200 writes that were each followed by a read:
+**The tries.** Commit d01047df made every ID and every current read wait for a majority's answer, and e245b665 only the reads. The commit after each took it out. They were measured on seven simulated nodes, with 200 writes that were each followed by a read:
 
 | What waits for a round | Time to the ID | Writes that their client saw before a majority had them |
 | --- | --- | --- |

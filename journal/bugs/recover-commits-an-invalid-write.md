@@ -23,8 +23,8 @@ Of the two harms, the project takes the one that can be mended. A payment that h
 
 | Commit | The try | Why it failed |
 | --- | --- | --- |
-| @DOUBT@ | Keep the entries, and answer a poll of their IDs with the error "in doubt" | The status no longer moved back, but the Invalid payment was in the balances. Feeds and receipts must show it too, or they would not add up, and a resend must be told that it has paid. Each sound commit in that range lost its final status for ever |
-| @DROP@ | Drop all that follows the watermark | The known issue's test passed, and `aCommitSurvivesThoughTheDiskThatIsLeftKnewItOnlyAsPending` lost a Committed write |
+| d27bed18 | Keep the entries, and answer a poll of their IDs with the error "in doubt" | The status no longer moved back, but the Invalid payment was in the balances. Feeds and receipts must show it too, or they would not add up, and a resend must be told that it has paid. Each sound commit in that range lost its final status for ever |
+| 0969f9a2 | Drop all that follows the watermark | The known issue's test passed, and `aCommitSurvivesThoughTheDiskThatIsLeftKnewItOnlyAsPending` lost a Committed write |
 
 The commit after each took it out again.
 

@@ -16,6 +16,6 @@ A lone voter also syncs the mark before a write counts as durable, and takes a m
 
 **What it does not do.** It shows the loss, and cannot undo it: a lone node has no other copy of those bytes. A log that is set back together with its mark, its logbook and its witness is [an old image](old-disks-on-a-majority.md) of the machine. If the newer slot is damaged as well as the log, the loss of the very last write does not show.
 
-**Tests.** `ShortenedSegmentTest`. Its three cases of a cut fail without the fix. Two properties of `DamageTest` now delete the mark first, so that their damage still falls on the same files.
+**Tests.** `ShortenedSegmentTest`. Its three cases of a cut fail without the fix. `DamageTest` no longer excuses a flipped bit in the last write.
 
 **Cost.** One write of 32 bytes to the page cache after each sync. A lone voter makes two syncs for each batch of commits, one after the other, where it made one. If somebody deletes its mark and it stops before its next write, it needs `recover`. Nothing was timed.

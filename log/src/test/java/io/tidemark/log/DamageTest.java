@@ -24,21 +24,19 @@ class DamageTest {
   }
 
   @Property(tries = 3000)
-  void aFlippedBitIsReportedUnlessItLooksLikeATornLastWrite(@ForAll long seed) {
+  void aFlippedBitIsReportedUnlessItLosesNothing(@ForAll long seed) {
     var random = new Random(seed);
     var disk = new SimulatedDisk(random);
     var before = SegmentedLog.open(disk, TINY, random, 0);
     before.log().saveVote(new Vote(3, "n2"));
     List<LogEntry> written = Entries.fill(before, 3, 30, random);
 
-    disk.delete("synced"); // As a power cut may. With it, the last write's damage is reported too.
-
     disk.flipBit();
     var after = SegmentedLog.open(disk, TINY, random, 0);
 
     assertIsARunOf(written, Entries.readAll(after.reader()));
     if (after.damage().isEmpty()) {
-      assertThat(Entries.readAll(after.reader())).isEqualTo(written.subList(0, 29));
+      assertThat(Entries.readAll(after.reader())).isEqualTo(written);
       assertThat(after.log().vote()).isEqualTo(new Vote(3, "n2"));
     }
   }
@@ -127,13 +125,16 @@ class DamageTest {
     var before = SegmentedLog.open(disk, TINY, random, 0);
     before.log().saveVote(new Vote(1, "a", true));
     List<LogEntry> written = Entries.fill(before, 1, 30, random);
-    disk.delete("synced"); // It holds no entry, and the log does without it.
     List<String> files = disk.list().stream().filter(name -> disk.open(name).size() > 0).toList();
     String victim = files.get(random.nextInt(files.size()));
     disk.makeUnreadable(victim, random.nextLong(disk.open(victim).size()));
 
     var after = SegmentedLog.open(disk, TINY, random, 0);
 
+    if (victim.equals(SyncedMark.NAME)) {
+      assertThat(Entries.readAll(after.reader())).isEqualTo(written);
+      return;
+    }
     assertThat(after.damage()).isNotEmpty();
     assertThat(after.isIntact()).isFalse();
     assertIsARunOf(written, Entries.readAll(after.reader()));
