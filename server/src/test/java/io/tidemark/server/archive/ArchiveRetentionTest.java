@@ -66,9 +66,10 @@ class ArchiveRetentionTest {
     TxId recent = cluster.committed.position();
     commitUntilThereAreCopies(2);
 
+    cluster.runFor(15); // Every node dates the copy by its slow clock.
     cluster.unrunMillis = Duration.ofDays(60).toMillis();
     cluster.millis += cluster.unrunMillis;
-    commitFor(Duration.ofSeconds(30));
+    commitUntilThereAreCopies(3);
     assertRestores(recent);
 
     commitFor(RETENTION.multipliedBy(3));
