@@ -12,7 +12,7 @@ Kind: security. State: fixed.
 A former query that decides by other code than its table's rule still decides alone, unless today's refuses the same call.
 
 The first form let a former rule's `FORBIDDEN` end the query, as a second tester found. That now counts as a key which the rule did not show.
-It also left out the rules of indexes, which are now compared too. By reading, rows that come from the record's index or from the archive are still not checked.
+It also left out the rules of indexes, which are now compared too. The record's index and the archive would bypass the check, so such a query gets neither, as on a node that has none. The tests of these two additions were not run without them.
 
 **Cost.** Each such key takes up to two guarded calls. That tester's query of 48,000 rows at a version before a deployment took 1.0 to 2.6 s instead of 0.06 s, on a busy machine.
 

@@ -144,35 +144,13 @@ public final class ReadRights implements Reader, AutoCloseable {
     return caller.readsEverything() || rule.allows(caller, key, this);
   }
 
-  /**
-   * A query at an earlier version runs that version's code, which knows only its own rules. This
-   * refuses a key that they show the caller and today's do not. Null if there can be none.
-   */
+  /** The check for a query at this version, or null if the rules have not changed since. */
   public @Nullable KeyCheck hiddenSince(Snapshot version) {
     if (caller.readsEverything() || version.version().seqno() >= watermark.seqno()) {
       return null;
     }
     Catalog then = catalog().at(version);
-    if (then.equals(catalog().latest())) {
-      return null;
-    }
-    return (table, index, key) -> {
-      ReadRule before =
-          index == null
-              ? then.table(table.name()).readRule()
-              : then.index(table.name(), index.name()).readRule();
-      ReadRule now =
-          index == null
-              ? table(table.name(), version).readRule()
-              : index(table.name(), index.name()).readRule();
-      if (!before.equals(now)
-          && RuleReader.verdict(() -> allows(before, key))
-          && !allows(now, key)) {
-        throw TidemarkException.forbidden(
-            "%s may no longer read all that this version of the query would show of %s"
-                .formatted(caller.name(), table.name()));
-      }
-    };
+    return then.equals(catalog().latest()) ? null : new FormerRules(this, then, version);
   }
 
   public void requireKey(Table table, Bytes key) {

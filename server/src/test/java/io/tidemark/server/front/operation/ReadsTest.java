@@ -189,6 +189,15 @@ class ReadsTest {
     assertThat(ask(NORTH, "list", unchanged, BEFORE, ACTIVATION)).isEqualTo("1");
   }
 
+  @Test
+  void norDoesItGetAReaderOfTheArchiveWhoseRowsNobodyWouldCheck() {
+    Procedure<?> read =
+        Procedure.query("read", None.class, (tx, _) -> tx.retiredRecord(OWN) == null);
+    var narrowed = new Upgrade(catalog(OPEN, read), catalog(OWN, read));
+
+    assertThat(ask(NORTH, "read", narrowed, BEFORE, ACTIVATION)).isEqualTo("true");
+  }
+
   private static Table listed(ReadRule ofIndex) {
     return Table.of("listed", Table.Layout.SMALL)
         .withIndex(new Index("by_key", (key, _) -> key, ofIndex));

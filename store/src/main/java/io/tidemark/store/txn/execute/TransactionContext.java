@@ -310,7 +310,9 @@ final class TransactionContext implements StoredTransaction {
   public @Nullable RecordIndex recordIndex(Table table) {
     requireUsable();
     Application owner = reach == null ? null : catalog().applicationOf(table.name()).orElse(null);
-    return owner == null ? null : options.recordIndexes().find(owner, snapshot);
+    return owner == null || hasCheckedKeys(table)
+        ? null
+        : options.recordIndexes().find(owner, snapshot);
   }
 
   @Override
@@ -318,10 +320,16 @@ final class TransactionContext implements StoredTransaction {
     requireUsable();
     Application owner = catalog().applicationOf(table.name()).orElse(null);
     try {
-      return owner == null || retiredRecords == null ? null : retiredRecords.find(owner, snapshot);
+      return owner == null || retiredRecords == null || hasCheckedKeys(table)
+          ? null
+          : retiredRecords.find(owner, snapshot);
     } catch (RuntimeException e) {
       throw failed(e);
     }
+  }
+
+  private boolean hasCheckedKeys(Table table) {
+    return keyCheck != null && keyCheck.concerns(table);
   }
 
   /** The earliest date with which the run holds. */
