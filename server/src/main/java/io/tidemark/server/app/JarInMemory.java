@@ -1,9 +1,7 @@
 package io.tidemark.server.app;
 
 import com.google.common.net.UrlEscapers;
-import io.tidemark.api.Bytes;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import com.google.protobuf.ByteString;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * checks no checksum, and never tries a failed one again, so that read must not need the disk.
  */
 final class JarInMemory {
-  record Entry(String realName, Bytes compressed, long size, CodeSource source) {
+  record Entry(String realName, ByteString compressed, long size, CodeSource source) {
     InputStream open() {
-      return new InflaterInputStream(new ByteArrayInputStream(compressed.array()));
+      return new InflaterInputStream(compressed.newInput());
     }
   }
 
@@ -78,7 +76,7 @@ final class JarInMemory {
     try (var jar = new JarFile(file.toFile(), true, ZipFile.OPEN_READ, Runtime.version())) {
       manifest = jar.getManifest();
       for (JarEntry entry : jar.versionedStream().toList()) {
-        var compressed = new ByteArrayOutputStream();
+        var compressed = ByteString.newOutput(); // It grows, and ends, without a copy.
         var checksum = new CRC32();
         try (var in = new CheckedInputStream(jar.getInputStream(entry), checksum);
             var out = new DeflaterOutputStream(compressed)) {
@@ -89,8 +87,7 @@ final class JarInMemory {
         }
         var source = new CodeSource(url, entry.getCodeSigners());
         var kept =
-            new Entry(
-                entry.getRealName(), Bytes.wrap(compressed.toByteArray()), entry.getSize(), source);
+            new Entry(entry.getRealName(), compressed.toByteString(), entry.getSize(), source);
         entries.put(entry.getName(), kept);
         entries.put(entry.getRealName(), kept);
       }
