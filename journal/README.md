@@ -135,6 +135,7 @@ independent testers are given.
 | [What the simulator found](simulator-findings.md) | The bugs that seeded runs exposed, and their fixes |
 | [Readers and starts under the simulator](readers-and-starts.md) | Feeds, rights and every fact of a start have seeds and planted bugs of their own |
 | [Planted bugs](planted-bugs.md) | Each rule is broken on purpose, to show that the simulator notices |
+| [Seen once](seen-once.md) | No failure counts as a false alarm until it has been run again |
 | [Where a write waits](where-a-write-waits.md) | Eleven short stages make the median, and one burst made the tail |
 | [The link emulator](link-emulator.md) | Regions on one machine are TCP proxies, and a cut is silence |
 | [The history checker](history-checker.md) | Replay the Committed IDs in order, rather than search for an order |

@@ -219,6 +219,8 @@ One run of `drill observe` at 87280180, on seven 4-core machines, lost nothing. 
 
 ## Leads that nobody has tried
 
+Those that were seen once, and a few others, have [since been run](seen-once.md).
+
 - Two warnings may alarm without cause. A new cluster's other nodes say for a second that the archive is not there, until its founder has begun it. And one node logged `Unexpected user event: ChannelOutputShutdownEvent` 15 times, for HTTP/1.1 connections that it closed.
 - 0.1.0, started on an upgraded folder, dies with a stack trace. The folder stays usable.
 - 0.1.0's Java client does not say `untracked`, so it may be told `ROLLED_BACK` twice.

@@ -110,7 +110,8 @@ final class LetterRead {
           refusal.code() != ErrorCode.FORBIDDEN
               || committed.isRevoked(caller)
               || !isAllowed(committed)
-              || (wasPlain(data.version()) && !isAllowed(model.at(data.version())));
+              || (wasPlain(data.version()) && !isAllowed(model.at(data.version())))
+              || indexWasClosed(model.at(data.version()));
       Violation.unless(hasCause, Rule.RIGHTS, node, "refuses", this, "at", committed.id(), refusal);
       world.tally().count("letters refused as " + refusal.code());
     }
@@ -146,7 +147,9 @@ final class LetterRead {
     Step data = model.at(version);
     TxId watermark = node.replicaStatus().committed();
     boolean allowed =
-        isAllowed(model.at(watermark)) && (version.seqno() <= watermark.seqno() || isAllowed(data));
+        isAllowed(model.at(watermark))
+            && (version.seqno() <= watermark.seqno() || isAllowed(data))
+            && !indexWasClosed(data);
     Violation.unless(
         allowed, Rule.RIGHTS, node, "answers", this, "at", version, "under", watermark);
     boolean revoked =
@@ -166,6 +169,11 @@ final class LetterRead {
   /** A version from before the table was declared goes by the plain rule. */
   private boolean wasPlain(TxId version) {
     return model.at(version).active().equals(Deployment.NONE);
+  }
+
+  /** An index's rule of that time must agree too, and the strict one heeds no grant. */
+  private boolean indexWasClosed(Step then) {
+    return way == Way.INDEX && then.active().equals(Post.STRICT) && !isAllowed(then);
   }
 
   private boolean isAllowed(Step at) {
