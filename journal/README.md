@@ -165,4 +165,5 @@ independent testers are given.
 | [Changed checks, a third review](review-of-changed-checks-third.md) | The same for the later fixes, and which new tests could fail by chance |
 | [Changed checks, a fourth review](review-of-changed-checks-fourth.md) | The same for further fixes, and where the outside check and the manual differ |
 | [Changed checks, a fifth review](review-of-changed-checks-fifth.md) | The same for the fixes after those |
+| [Changed checks, a sixth review](review-of-changed-checks-sixth.md) | The same for 0.4.0, and whether the arguments for the open bugs hold |
 | [The figures of release 0.1.0](figures-of-the-first-release.md) | The runs that it published |

@@ -217,6 +217,22 @@ One run of `drill observe` at 87280180, on seven 4-core machines, lost nothing. 
 - **Three of four banks' events had not reached the end** when the recorder stopped. Those that had come were exact. The streams had fallen behind a log of 1 GiB with no archive, and two requests got `TOO_OLD`.
 - The power cuts also cost the nodes the files of the record's index, which they built again.
 
+## Rollbacks beside applications, visibility, and upgrades
+
+Three testers had d4b21cb0 for 35 to 50 minutes, and found 24 bugs. None lost data that a running cluster had confirmed.
+
+| Part | Finds | The worst | What held |
+| --- | --- | --- | --- |
+| The core | 5 | [A damaged jar committed wrong results](bugs/damaged-jar-commits-wrong-results.md) | Four recorded runs of 680,000 requests in all, on three and five nodes. About 30 cuts of the leader, with up to 79,000 versions to undo. Power cuts with torn pages. Pins through repairs |
+| Who may see what | 10 | [A deadlock](bugs/notice-deadlocks-the-node.md), and three ways to read old private rows | 109,000 checks of events under 28 faults, 96 changes of grants and 22 deployments |
+| Upgrades | 9 | The guard emptied an application's totals and its index of the record | Four loaded upgrades from 0.2.0 and 0.3.0 with faults and going back, and the Java clients of all three releases |
+
+Two more then had 25 minutes to break the fixes, at 8f3ecda8, and found ten bugs. The fixes had caused seven of them: jars in memory two, the check of an earlier query one, the brake on loops one, and dated terms three.
+Nobody has tried to break that day's changes to backups, exports, revocations and `archive move`, or those to statuses and early dates, which landed later.
+
+Two things that they saw were not traced. With lease clocks 15 to 20% off and one wrong wall clock, 3,345 dates failed a check, and the two that were read were 0.6 s off.
+And 14 reads at pinned versions got `TOO_OLD` in a run that wiped nodes repeatedly and renewed no pin.
+
 ## Leads that nobody has tried
 
 Those that were seen once, and a few others, have [since been run](seen-once.md).

@@ -21,4 +21,4 @@ Only the versions in use and the last two now stay loaded. And my URLs resolved 
 
 **Tests.** `ApplicationLoaderTest.noLaterDamageToAJarReachesAClassOrAResourceThatIsNotInUseYet` and `JarLibraryTest.aVersionWhoseManifestHasAWrongBitIsTakenFromTheStateAgain`, both seen to fail without the fix.
 
-**Cost.** Each loaded version takes about its jars' size of heap, and the time to unpack and pack them once.
+**Cost.** Each loaded version takes about its jars' size of memory outside the heap, and the time to unpack and pack them once.

@@ -22,5 +22,5 @@ Nor can the nodes that run vouch for the fourth. While they were cut off from it
 - A node that stops cleanly could tell its peers where its disk ends, and any majority could later confirm that disk. But three peers could confirm it once, and it could commit with them. If it then returned on an image of that stop, the other three would confirm it again. One old disk would lose commits.
 - It could hand its witness to one peer, who gives it back only once. That is safe. But a plain restart would then depend on that peer, where today it depends on nobody.
 
-**Test.** `RejoinTest.aRebootedNodeCompletesAMajorityWhileAMemberIsGone`, marked as a known issue. It contradicts
+**Test.** In 0.2.0 a case of `RejoinTest`, marked as a known issue, demanded that such a node complete a majority. That contradicts
 `RejoinTest.aHolderWithARestoredDiskCannotEither` for as long as there is no such counter.

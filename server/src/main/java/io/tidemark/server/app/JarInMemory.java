@@ -2,6 +2,7 @@ package io.tidemark.server.app;
 
 import com.google.common.net.UrlEscapers;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,6 +12,7 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.CodeSource;
 import java.util.HashMap;
@@ -87,11 +89,19 @@ final class JarInMemory {
         }
         var source = new CodeSource(url, entry.getCodeSigners());
         var kept =
-            new Entry(entry.getRealName(), compressed.toByteString(), entry.getSize(), source);
+            new Entry(
+                entry.getRealName(), offHeap(compressed.toByteString()), entry.getSize(), source);
         entries.put(entry.getName(), kept);
         entries.put(entry.getRealName(), kept);
       }
     }
+  }
+
+  /** A small heap has no room for large jars beside the window and the log. */
+  private static ByteString offHeap(ByteString bytes) {
+    ByteBuffer direct = ByteBuffer.allocateDirect(bytes.size());
+    bytes.copyTo(direct);
+    return UnsafeByteOperations.unsafeWrap(direct.flip());
   }
 
   URL url() {

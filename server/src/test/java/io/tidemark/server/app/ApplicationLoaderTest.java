@@ -126,6 +126,38 @@ class ApplicationLoaderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stop.run(); int sum = Holder.SUM;",
+        "Thread other = new Thread(() -> deep(9)); stop.run(); other.start(); try { other.join(); } catch (InterruptedException e) {}"
+      })
+  @KnownIssue(
+      value = "Nothing stops a run's code in a class's initialiser or on another thread",
+      failsWith = "calls after the stop")
+  void aRunIsStoppedInAnInitialiserAndOnItsOtherThreadsToo(String body, @TempDir Path folder)
+      throws Exception {
+    String source =
+        """
+        public class Escaper implements java.util.concurrent.Executor {
+          public static int calls;
+          static class Holder { static final int SUM = deep(9); }
+          static int deep(int n) { calls++; return n == 0 ? 1 : deep(n - 1) + deep(n - 1); }
+          public void execute(Runnable stop) { %s }
+        }
+        """;
+    try (var loader = load(folder, "Escaper", source.replace("%s", body))) {
+      Class<?> type = loader.loadClass("Escaper");
+      var escaper = (Executor) type.getConstructor().newInstance();
+      var brake = new Brake();
+
+      var _ = catchThrowable(() -> escaper.execute(brake::stop));
+      brake.end();
+
+      assertThat(type.getField("calls").getInt(null)).as("calls after the stop").isZero();
+    }
+  }
+
   @Test
   void anOverrunSpoilsNoClassThatIsBeingInitialised(@TempDir Path folder) throws Exception {
     String source =
