@@ -1,8 +1,8 @@
 package io.tidemark.server.app;
 
 import com.google.common.net.UrlEscapers;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.Unpooled;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,7 +15,9 @@ import java.net.URLStreamHandler;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.CodeSource;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.jar.JarEntry;
@@ -23,7 +25,7 @@ import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
-import java.util.zip.DeflaterOutputStream;
+import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
@@ -33,9 +35,12 @@ import org.jspecify.annotations.Nullable;
  * checks no checksum, and never tries a failed one again, so that read must not need the disk.
  */
 final class JarInMemory {
-  record Entry(String realName, ByteString compressed, long size, CodeSource source) {
+  private static final int PIECE_BYTES = 256 << 10;
+
+  record Entry(String realName, List<ByteBuffer> compressed, long size, CodeSource source) {
     InputStream open() {
-      return new InflaterInputStream(compressed.newInput());
+      return new InflaterInputStream(
+          new ByteBufInputStream(Unpooled.wrappedBuffer(compressed.toArray(ByteBuffer[]::new))));
     }
   }
 
@@ -78,19 +83,15 @@ final class JarInMemory {
     try (var jar = new JarFile(file.toFile(), true, ZipFile.OPEN_READ, Runtime.version())) {
       manifest = jar.getManifest();
       for (JarEntry entry : jar.versionedStream().toList()) {
-        var compressed = ByteString.newOutput(); // It grows, and ends, without a copy.
         var checksum = new CRC32();
-        try (var in = new CheckedInputStream(jar.getInputStream(entry), checksum);
-            var out = new DeflaterOutputStream(compressed)) {
-          in.transferTo(out); // Only now are its signers known.
-        }
+        // Only once it has been read are its signers known.
+        List<ByteBuffer> compressed =
+            pack(new CheckedInputStream(jar.getInputStream(entry), checksum));
         if (checksum.getValue() != entry.getCrc()) {
           throw new IOException(entry.getName() + " in " + file + " is damaged");
         }
         var source = new CodeSource(url, entry.getCodeSigners());
-        var kept =
-            new Entry(
-                entry.getRealName(), offHeap(compressed.toByteString()), entry.getSize(), source);
+        var kept = new Entry(entry.getRealName(), compressed, entry.getSize(), source);
         entries.put(entry.getName(), kept);
         entries.put(entry.getRealName(), kept);
       }
@@ -98,10 +99,14 @@ final class JarInMemory {
   }
 
   /** A small heap has no room for large jars beside the window and the log. */
-  private static ByteString offHeap(ByteString bytes) {
-    ByteBuffer direct = ByteBuffer.allocateDirect(bytes.size());
-    bytes.copyTo(direct);
-    return UnsafeByteOperations.unsafeWrap(direct.flip());
+  private static List<ByteBuffer> pack(InputStream entry) throws IOException {
+    List<ByteBuffer> pieces = new ArrayList<>();
+    try (var in = new DeflaterInputStream(entry)) {
+      for (byte[] piece; (piece = in.readNBytes(PIECE_BYTES)).length > 0; ) {
+        pieces.add(ByteBuffer.allocateDirect(piece.length).put(piece).flip());
+      }
+    }
+    return pieces;
   }
 
   URL url() {

@@ -150,6 +150,8 @@ class LostMajorityIT {
     try (LocalCluster cluster =
         LocalCluster.options().voters(1).small().folder(folder.resolve("c")).start()) {
       shell.ok("tidemark put --dir c notes k first");
+      Path mark = folder.resolve("c/east-1/data/log/synced");
+      byte[] earlierMark = Files.readAllBytes(mark);
       String lost = shell.ok("tidemark put --dir c notes k second").strip().split(" ", -1)[0];
       var logbooks = new Logbooks(cluster.process("east-1").logbooks());
       NodeConfig config = ConfigFile.read(cluster.folder().configFile("east-1"));
@@ -164,6 +166,7 @@ class LostMajorityIT {
                   .isPresent());
       cluster.powerOff("east-1");
       cutLogAt(folder.resolve("c/east-1/data/log"), "second");
+      Files.write(mark, earlierMark);
       // The state is rebuilt from the log, so that nothing in the data folder shows the loss.
       LocalCluster.delete(folder.resolve("c/east-1/data/engine"));
 
