@@ -83,3 +83,44 @@ Each run was made once, on a busy machine. Everything else was only read, and th
 
 `LogArchiveIT` has its unpaced writer back, until the outage's log is trimmed. Only the bound on the logs' size is then checked at the lower rate. `ArchiveFaults` keeps its faults, and runs `recover`.
 The retention counts running time. The reviewer has not read these answers.
+
+## A second reader
+
+Another model that wrote none of this read every change to an existing test, checker or simulator rule from 8f0a12f5 to 902aa810. It ran nothing. No test was turned round to assert a bug, and none was given an easier limit, timing, workload or seed.
+
+| Test | Verdict |
+| --- | --- |
+| `CutOffIT` | It is slightly weaker. Its case of a Pending write on a session without a token rightly went, since that write now commits first. But the test of mixed calls no longer checks that a session with a token is told of a lost unary write. |
+| `ArchiveFaults` | Its faults and checks of safety are the same. If most logs are unsound, it now demands progress only after `recover`. That is justified, though it does not assert that the nodes had waited. |
+| `LogArchiveIT` | It is stricter, since the outage's log must be trimmed under an unpaced writer. The bound on the logs' size is still checked only at 4 MB a second, so that part stays weaker than before 47378950. |
+| `LetterRead` | It is as strict. It was changed after a seed failed, but the manual states the refusal that it now excuses, and it also demands that refusal. |
+| `Contract` | It is as strict, but for a machine that is both ignored and too slow. `OutlivedLeaseTest` judges that machine itself. |
+| `ClockDriftTest` | It now asks whether a write may be shown. Its questions about statuses and its known issue are in `OutlivedLeaseTest`, and together they are as strict. |
+| `DamageTest` | It is stricter. The mark stays, and no entry may be lost without a report. One case calls the upkeep more often, because a bad record is now read again before a trim. |
+| `MosaicTest` | It is stricter. The refusal that it dropped was the bug. A refusal is still required where both states lack the same versions. |
+| `MajorityClockTest` | It is sound. Both former known issues keep their clocks, and require a refusal and then the exact date. |
+| `SetBackClusterIT` | It is stricter, since only three messages of a hand-over excuse a failing `status`. |
+| `AheadOfReadsIT` | It is as strict. Its session has the token that a Pending answer now needs. |
+| `SessionIT` | It is as strict, for the same reason. |
+| `FrozenFormatsIT` | One assertion was turned round, from the bug to the fix. The declaration no longer frees a hold's name. |
+| `HoldsTest` | It follows the same fix, and its former known issue no longer makes the declaration. |
+| `UnfinishedUpgradeTest` | It is as strict, and has that case with the declaration. |
+| `OldRowsIT` | It only gained assertions. |
+| `ReadsTest` | It is stricter. The query that finds nothing now has the same code in both versions, and a new case requires that Pending code is refused. |
+| `ReplicationTest` | It is as strict. A resend must now wait for the commit, and must still get the same ID. |
+| `SimulationTest` | It is as strict, and still requires a resend of a Pending write. |
+| `ReissuedIdsTest` | It keeps its assertions, and runs under the newest protocol again. A spell of fast clocks only keeps its cases reachable, as in `VotingTest` and `RollCallCopyTest`. |
+| The planted patches | They plant the same bugs, and four more now name a scenario. |
+| The other changed tests | They only gained cases, lost a known issue's mark, or followed a changed signature. |
+
+It found no new test that fails as days pass. A week after its freezing, the folder of 0.3.0 will refuse dated rows, but `FrozenFormatsIT` writes none there. The older folders have no ledger's date, and so start at the present one. A new payment in that test would need `advance-time` first.
+
+Three results may depend on chance. These are leads from reading, and none was seen.
+
+| Test | Risk |
+| --- | --- |
+| `SetBackClusterIT` | `status` does not ask all nodes at one instant. Amid a hand-over it could say only "out of touch with a majority" or "a majority to renew its lease", and either fails the test at once. |
+| `LogArchiveIT` | On a busy machine the unpaced writer may leave a second backlog, which must then be trimmed within two minutes. |
+| `MosaicTest` | Its random rewind leaves background compactions on, and is skipped if nothing can be rewound. So it can check nothing and not fail. |
+
+Every commit that the journal has newly named since d4b21cb0 is on main.

@@ -194,6 +194,10 @@ public final class LeaderTransfer {
     return null;
   }
 
+  private boolean hasRequest(long now) {
+    return requested != null && now < requestedUntil;
+  }
+
   private boolean beginRequested(long now) {
     if (requested == null || now >= requestedUntil || !isWorthAPause(requested, now)) {
       return false;
@@ -264,7 +268,7 @@ public final class LeaderTransfer {
             .orElse(null);
     if (best != null && mustGo != null) {
       begin(best, Cause.OTHER, mustGo, now);
-    } else if (best == null || now < stayUntil || !isBetterPlaced(best, now)) {
+    } else if (best == null || now < stayUntil || hasRequest(now) || !isBetterPlaced(best, now)) {
       wellPlacedAt = now;
     } else if (now - wellPlacedAt >= timing.settle()) {
       begin(

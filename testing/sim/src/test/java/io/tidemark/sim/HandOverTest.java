@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.message.Message;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.sim.Bank.Kind;
 import java.util.ArrayList;
@@ -59,6 +60,26 @@ class HandOverTest {
     s.await("all answers", () -> attempts.stream().allMatch(Attempt::over));
 
     assertThat(attempts).extracting(Attempt::status).containsOnly(TxStatus.COMMITTED);
+  }
+
+  @Test
+  void noMoveToABetterPlaceOvertakesATransferWhoseSuccessorIsCatchingUp() {
+    var s = new Scenario(3);
+    Machine far = s.region("west").getFirst();
+    Machine wanted = s.region("east").getFirst();
+    var _ = s.leader().running().service().transferLeadership(far.name());
+    s.leaderAmong(List.of(far));
+    s.run(ofSeconds(298)); // That transfer holds the lead there for 300.
+    s.cluster.setTap((_, to, message) -> !(to.equals(wanted) && message instanceof Message.Bulk));
+    s.commit(far);
+    s.run(ofSeconds(1));
+
+    var transfer = far.running().service().transferLeadership(wanted.name());
+    s.run(ofSeconds(4));
+    s.cluster.setTap((_, _, _) -> true);
+    s.await("an answer", transfer::isDone);
+
+    assertThat(transfer).isCompletedWithValue(wanted.name());
   }
 
   @Test

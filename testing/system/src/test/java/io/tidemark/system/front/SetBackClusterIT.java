@@ -116,7 +116,7 @@ class SetBackClusterIT {
       if (status.exitCode() != 0) {
         assertThat(status.output())
             .containsPattern(
-                "waiting for (an election|a majority to hold its first|its successor)");
+                "waiting for (an election|a majority to (hold its first|renew)|its successor)|out of touch");
       }
       return status.exitCode() == 0;
     } catch (IOException e) {
