@@ -102,7 +102,9 @@ final class JarInMemory {
   private static List<ByteBuffer> pack(InputStream entry) throws IOException {
     List<ByteBuffer> pieces = new ArrayList<>();
     try (var in = new DeflaterInputStream(entry)) {
-      for (byte[] piece; (piece = in.readNBytes(PIECE_BYTES)).length > 0; ) {
+      for (byte[] piece = in.readNBytes(PIECE_BYTES);
+          piece.length > 0;
+          piece = in.readNBytes(PIECE_BYTES)) {
         pieces.add(ByteBuffer.allocateDirect(piece.length).put(piece).flip());
       }
     }
