@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -196,6 +197,29 @@ class ArchiveKeyTest {
     assertThat(ArchiveIdentity.read(asANodeOf(authority)).all(ArchiveIdentity.Kind.TAKEOVER))
         .as("the successor")
         .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A recovery or a take-over applies an archived revocation that no node has signed",
+      failsWith = "the revocations to apply")
+  void aRecoveryAppliesNoRevocationThatNoNodeHasSigned() throws IOException {
+    Archive node = asANodeOf(authority);
+    var cluster =
+        new ArchivedCluster(
+                node, new MemoryEngine(), LogPosition.ORIGIN, null, new Random(1), folder)
+            .withCycles();
+    new NewArchive(cluster.nodes.getFirst().notes).grant();
+    cluster.commit();
+    cluster.settle();
+    node.putRevocation(Bytes.utf8("name/north"), Bytes.utf8("admin"));
+    assertThat(ArchiveCycle.revocationKeys(node, Set.of())).containsOnly("name/north");
+
+    under(first).putRevocation(Bytes.utf8("name/south"), Bytes.utf8("admin"));
+
+    assertThat(ArchiveCycle.revocationKeys(node, Set.of()))
+        .as("the revocations to apply")
+        .containsOnly("name/north");
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tidemark.api.history.HistoryId;
 import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Floor;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,22 @@ class ShownHeadsTest {
     s.run(ofSeconds(10));
     assertThat(s.cluster.leaders()).isEmpty();
     assertThat(all).allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.MISSING);
+  }
+
+  /** A second world with the same seed and the same steps is a copy of every machine. */
+  @Test
+  @KnownIssue(
+      value = "A head from copies of the nodes' machines stops the real cluster",
+      failsWith = "the real cluster's leaders")
+  void aCommitOnCopiesOfTheMachinesDoesNotStopTheOriginals() {
+    var copy = new Scenario(3);
+    assertThat(copy.commitAndSign(copy.allBut(copy.leader()).getFirst())).isEqualTo(last);
+    Head rehearsed = copy.commitAndSign(copy.leader());
+
+    s.show(leader, rehearsed, copy.leader());
+    s.run(ofSeconds(10));
+
+    assertThat(s.cluster.leaders()).as("the real cluster's leaders").isNotEmpty();
   }
 
   /** A real node makes its replica, takes a while to open its client port, and only then steps. */

@@ -13,6 +13,8 @@ import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.ReadRule;
@@ -351,6 +353,66 @@ class UpgradesTest {
     assertThat(catalogs.latest().eras("rows"))
         .extracting(TablePast.Era::holder)
         .endsWith(TablePast.Holder.UNKNOWN, TablePast.Holder.SAME);
+  }
+
+  private record Telling(
+      String name, List<Table> tables, List<Procedure<?>> procedures, List<EventType> events)
+      implements Application {}
+
+  /** A stream of events stops only at the types that the catalog knows to be left out. */
+  @Test
+  @KnownIssue(
+      value = "Events of a type that a deployment under 0.3.0 left out are skipped in silence",
+      failsWith = "the types left out with no mark")
+  void aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing() {
+    String telling = "8".repeat(64);
+    var events = List.of(EventType.of("written", ROWS, _ -> Map.of()));
+    versions.put(
+        telling,
+        new ApplicationVersion(
+            List.of(
+                new Telling(
+                    "app",
+                    List.of(ROWS),
+                    versions.get(bare).parts().getFirst().procedures(),
+                    events))));
+    list(telling);
+    assertThat(put(1, 1).outcome).isInstanceOf(Outcome.Applied.class);
+    list(bare);
+    assertThat(catalogs.latest().past().silencedBy("app")).hasSize(1);
+    var marks = Table.of("sys.tenures", Table.Layout.LARGE);
+    leader.execute(
+        new Operation.Inline(
+            tx -> {
+              for (Row mark : tx.scan(marks, KeyRange.ALL, Integer.MAX_VALUE)) {
+                ((StoredTransaction) tx).set(new StoredTable(marks).key(mark.key()), null);
+              }
+            }));
+
+    list(v1);
+
+    assertThat(catalogs.latest().past().silencedBy("app"))
+        .as("the types left out with no mark")
+        .anyMatch(former -> former.table().equals("rows"));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A member's Pending result can come from code whose activation is only Pending",
+      failsWith = "the code that answered")
+  void aMembersCallGetsNoResultOfCodeThatIsOnlyPending() {
+    list(v1);
+    leader.store.commit(leader.store.head());
+    list(bare);
+    var north = new Principal("north", Role.MEMBER);
+
+    Reply reply = leader.execute(Request.of(north, Leader.call("put", new Put(1, 1))));
+
+    if (reply.outcome instanceof Outcome.Refused) {
+      assertThat(code(reply)).isEqualTo(ErrorCode.UNAVAILABLE);
+    } else {
+      assertThat(ranBy(reply)).as("the code that answered").isEqualTo(v1);
+    }
   }
 
   @Test

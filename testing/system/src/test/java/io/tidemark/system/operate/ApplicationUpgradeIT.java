@@ -10,6 +10,7 @@ import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.LocalCluster;
 import java.io.IOException;
@@ -99,9 +100,26 @@ class ApplicationUpgradeIT {
 
   @Test
   void aRowThatWasPutBeforeItsTableBecameARecordIsRestated() throws Exception {
+    assertThat(receiptOfANote(Diary.Early.class, Diary.class)).containsExactly("old");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A receipt lacks the rows that were put if their transaction also appended some",
+      failsWith = "the row that was put")
+  void andAlsoIfItsTransactionAppendedAnother() throws Exception {
+    assertThat(receiptOfANote(Diary.EarlyWithCopies.class, Diary.WithCopies.class))
+        .contains("copy")
+        .as("the row that was put")
+        .contains("old");
+  }
+
+  /** Makes a note under one version, and returns the values in its receipt under the next. */
+  private List<String> receiptOfANote(Class<? extends Diary> first, Class<? extends Diary> next)
+      throws Exception {
     var shell = new Shell(folder);
     Path jar = folder.resolve("diary.jar");
-    String early = Vault.writeJar(jar, Diary.Early.class);
+    String early = Vault.writeJar(jar, first);
     try (LocalCluster cluster =
             LocalCluster.options()
                 .voters(1)
@@ -113,13 +131,13 @@ class ApplicationUpgradeIT {
       var policy = client.receipts().policy();
       shell.eventually("tidemark status --dir c", early.substring(0, 12) + " is active");
       TxId noted = client.write(Write.call("diary.note", "old")).id();
-      String later = Vault.writeJar(jar, Diary.class);
+      String later = Vault.writeJar(jar, next);
       restart(cluster, cluster.file().names().getFirst());
       shell.eventually("tidemark status --dir c", later.substring(0, 12) + " is active");
 
-      assertThat(client.receipts().get(noted).verify(policy).rows())
+      return client.receipts().get(noted).verify(policy).rows().stream()
           .map(row -> row.value().asUtf8())
-          .containsExactly("old");
+          .toList();
     }
   }
 

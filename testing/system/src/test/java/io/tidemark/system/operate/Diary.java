@@ -38,6 +38,37 @@ public class Diary implements Application {
     }
   }
 
+  /** Like the early one, but each note is also appended to a record table. */
+  public static class EarlyWithCopies extends Diary {
+    private static final Table COPIES = Table.of("diary.copies", Table.Layout.RECORD);
+
+    @Override
+    public List<Table> tables() {
+      return List.of(Early.NOTES, COPIES);
+    }
+
+    @Override
+    public List<Procedure<?>> procedures() {
+      return List.of(
+          new Procedure<>(
+              "diary.note",
+              String.class,
+              (tx, text) -> {
+                tx.append(COPIES, Bytes.utf8("north/"), Bytes.utf8("copy"));
+                tx.put(Early.NOTES, Bytes.utf8("north/1"), Bytes.utf8(text));
+                return text;
+              }));
+    }
+  }
+
+  /** It follows that one, and both of its tables are records. */
+  public static class WithCopies extends Diary {
+    @Override
+    public List<Table> tables() {
+      return List.of(super.tables().getLast(), EarlyWithCopies.COPIES);
+    }
+  }
+
   @Override
   public String name() {
     return "diary";
