@@ -1,6 +1,6 @@
 # A disk that filled twice left a node closing its state for ever
 
-Kind: crash or hang. State: fixed.
+Kind: crash or hang. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
 
 **Found by** an independent tester (a model), on a real node whose syncs failed at random.
 

@@ -1,6 +1,6 @@
 # Feeds and events skipped rows while their application was removed
 
-Kind: wrong answer. State: fixed.
+Kind: wrong answer. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
 
 **Found by** two independent testers (models).
 

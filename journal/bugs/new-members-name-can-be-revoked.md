@@ -1,6 +1,6 @@
 # The name of a member that only the log listed could be revoked
 
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
 
 **Found by** an independent tester (a model), by reading. I then showed it on a real node.
 

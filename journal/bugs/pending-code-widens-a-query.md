@@ -1,6 +1,6 @@
 # A query's new code answered members while its activation was only Pending
 
-Kind: security. State: fixed.
+Kind: security. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
 
 **Found by** an independent tester (a model), by reading. I showed it in a test, and not on real nodes.
 
