@@ -112,6 +112,7 @@ final class Link implements Environment.Listener {
   private @Nullable TidemarkException error;
   private String name;
   private String region = "";
+  private String lastSerial = "";
   private long incarnation;
   private Leadership leadership = Leadership.getDefaultInstance();
   private long leadershipAtNanos;
@@ -159,6 +160,11 @@ final class Link implements Environment.Listener {
   /** That of the node's certificate. The link must have been greeted. */
   String serial() {
     return exchange().connection.serial();
+  }
+
+  /** That of the last node whose greeting was accepted, even if it has gone. Empty before. */
+  String lastSerial() {
+    return lastSerial;
   }
 
   long incarnation() {
@@ -439,6 +445,7 @@ final class Link implements Environment.Listener {
     }
     exchange().heads.show();
     region = welcome.getRegion();
+    lastSerial = serial();
     incarnation = welcome.getIncarnation();
     error = null;
     if (state == State.CONNECTING) {

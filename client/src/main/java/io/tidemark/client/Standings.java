@@ -86,12 +86,12 @@ final class Standings {
       return;
     }
     standing.lookAtNanos = alarm.now() + LOOK_GAP_NANOS;
-    hearOthers(standing);
+    hearOthers(link, standing);
     if (expectsOthers && nanosLeft(standing) < HEAD_NANOS) {
       checkHead(link, standing);
     }
     if (nanosLeft(standing) < PING_NANOS) {
-      others(standing).filter(Link::isUsable).forEach(Link::ping);
+      others(link, standing).filter(Link::isUsable).forEach(Link::ping);
     }
     if (expectsOthers && nanosLeft(standing) < HEAD_NANOS) {
       link.askForAgreedHead();
@@ -126,7 +126,7 @@ final class Standings {
     if (nanosLeft(standing) > 0 || standing.serial.isEmpty()) {
       return true;
     }
-    hearOthers(standing);
+    hearOthers(link, standing);
     if (nanosLeft(standing) <= 0) {
       checkHead(link, standing);
     }
@@ -134,8 +134,8 @@ final class Standings {
   }
 
   /** A node greets again at each revocation, so one that has spoken since has not heard of any. */
-  private void hearOthers(Standing standing) {
-    others(standing).forEach(other -> extend(standing, other.leadershipAtNanos()));
+  private void hearOthers(Link link, Standing standing) {
+    others(link, standing).forEach(other -> extend(standing, other.leadershipAtNanos()));
   }
 
   private void checkHead(Link link, Standing standing) {
@@ -165,8 +165,9 @@ final class Standings {
   }
 
   /** Goes by certificates, since one machine may answer at many addresses and under many names. */
-  private Stream<Link> others(Standing standing) {
+  private Stream<Link> others(Link link, Standing standing) {
     return Stream.concat(nodes.links().stream(), secondOpinions.links().stream())
-        .filter(link -> link.isConnected() && !link.serial().equals(standing.serial));
+        .filter(other -> !other.equals(link) && !other.lastSerial().isEmpty())
+        .filter(other -> !other.lastSerial().equals(standing.serial));
   }
 }

@@ -778,6 +778,21 @@ class SchedulingTest {
     assertThat(succeeded(outcome)).isNotEqualTo(isRevoked);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {100, 50_000, 61_000})
+  void theWordOfNodesThatHaveDiedSinceCountsForItsMinute(int idleMillis) {
+    leader.showsHeads = false;
+    client = cluster.client().build();
+    cluster.run(200);
+    Stream.of(far, near.getFirst(), near.getLast()).forEach(Node::kill);
+    cluster.run(idleMillis);
+
+    var read = client.getAsync("t", Bytes.utf8("k"), View.COMMITTED);
+    cluster.run(5000);
+
+    assertThat(succeeded(read)).isEqualTo(idleMillis < 60_000);
+  }
+
   @Test
   void checkingThatANodeIsNotRevokedDelaysNoWriteOfABusyOrAnIdleClient() {
     warmUp(cluster.client());
