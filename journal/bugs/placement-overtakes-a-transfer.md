@@ -8,6 +8,6 @@ Kind: other promise. State: fixed.
 
 **Fix.** No move for placement begins while a request is open, which is 8 s at most. A leader that is slow, stalled or stopping still goes.
 
-The drill was meant to ask again if an election comes between. It had stopped doing so when that error became `UNKNOWN` in place of `UNAVAILABLE`, and now does so for both.
+The drill was meant to ask again if an election comes between. It had stopped doing so when that error became `UNKNOWN` in place of `UNAVAILABLE`, so it now also asks again if the error says that the leader has stepped down. A first try excused every `UNKNOWN`, and a reviewer (a model) pointed out that this could hide an internal error.
 
 **Test.** `HandOverTest.noMoveToABetterPlaceOvertakesATransferWhoseSuccessorIsCatchingUp`, seen to fail without the fix.

@@ -34,6 +34,6 @@ In disaster seed 186 at `23870f78`, term 3 undid 2.24 to 2.28. Then the disks we
 Had its side committed those entries and then lost their disks, the disk that is left would be the same. So `recover` keeps them. The simulator allows that only where the log goes on in the head's term or a later one, and only if `recover` listed the entry as in doubt.
 `anUndoneWriteThatARivalLeaderTookOverIsListedAsInDoubt` tells the story with both endings.
 
-Receipts seed 3085 at `a commit just before 5de3179a` was a plain false alarm: a rival branch had committed well past the start of the head's term, and the check took that branch's tail for undone entries. It now judges only the entry in whose place the term began.
+Receipts seed 3085 at a commit just before `5de3179a` was a plain false alarm: a rival branch had committed well past the start of the head's term, and the check took that branch's tail for undone entries. It now judges only the entry in whose place the term began.
 
 **Test.** `LossyRecoverTest.andAlsoIfNoHeadShowsThat` is expected to fail.

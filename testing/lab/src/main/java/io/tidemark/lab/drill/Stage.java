@@ -20,7 +20,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -110,7 +109,8 @@ final class Stage implements AutoCloseable {
           .stub(from, HAND_OVER_DEADLINE)
           .transferLeader(TransferLeaderRequest.newBuilder().setTo(to).build());
     } catch (StatusRuntimeException e) {
-      if (!Set.of(Status.Code.UNAVAILABLE, Status.Code.UNKNOWN).contains(e.getStatus().getCode())) {
+      boolean wasDeposed = String.valueOf(e.getMessage()).contains("the leader has stepped down");
+      if (e.getStatus().getCode() != Status.Code.UNAVAILABLE && !wasDeposed) {
         throw e;
       }
       trial.note("no hand-over: " + e.getMessage());

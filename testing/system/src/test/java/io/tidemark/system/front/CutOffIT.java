@@ -206,17 +206,20 @@ class CutOffIT {
     rig.untilJudged(take -> judgeTokens(rig, "tokens-" + take));
   }
 
-  @Test
-  void aProgramThatMixesASessionAndUnaryCallsIsTold(Rig rig) throws Exception {
-    rig.untilJudged(take -> judgeMixedCalls(rig, "mixed-" + take));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aProgramThatMixesASessionAndUnaryCallsIsTold(boolean readerHasToken, Rig rig)
+      throws Exception {
+    rig.untilJudged(take -> judgeMixedCalls(rig, "mixed-" + readerHasToken + take, readerHasToken));
   }
 
-  private static boolean judgeMixedCalls(Rig rig, String name) throws Exception {
+  private static boolean judgeMixedCalls(Rig rig, String name, boolean readerHasToken)
+      throws Exception {
     String old = rig.leader();
     Credential caller = rig.issue(name, Role.ADMIN);
     List<Grpc> bare = List.of(rig.grpc(old, caller), rig.grpc(old, caller));
     List<Grpc> named = List.of(bare.get(0).withToken("first"), bare.get(1).withToken("second"));
-    List<Grpc> sessions = List.of(named.get(0), bare.get(1));
+    List<Grpc> sessions = List.of(named.get(0), (readerHasToken ? named : bare).get(1));
     Request read = Request.newBuilder().setGet(SessionIT.get("mixed", "k")).build();
     Request write =
         Request.newBuilder()

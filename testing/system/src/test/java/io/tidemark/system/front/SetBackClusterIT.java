@@ -55,6 +55,7 @@ class SetBackClusterIT {
   private LocalCluster cluster;
   private Shell shell;
   private List<String> all;
+  private int timesOutOfTouch;
 
   @BeforeEach
   void start() throws IOException {
@@ -118,6 +119,9 @@ class SetBackClusterIT {
             .containsPattern(
                 "waiting for (an election|a majority to (hold its first|renew)|its successor)|out of touch");
       }
+      // The command does not ask all nodes at one instant, so it can catch a hand-over half done.
+      timesOutOfTouch += status.output().contains("out of touch") ? 1 : 0;
+      assertThat(timesOutOfTouch).as(status.output()).isLessThanOrEqualTo(2);
       return status.exitCode() == 0;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
