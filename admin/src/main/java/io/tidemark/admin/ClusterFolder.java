@@ -196,7 +196,12 @@ public final class ClusterFolder {
 
   /** Whether the node founded the cluster, or has been promoted from this folder. */
   public boolean votes(String node) {
-    return !Files.exists(root.resolve(node).resolve(NON_VOTER));
+    return votes(root, node);
+  }
+
+  /** The same, for a folder that need not hold the authority's key. */
+  public static boolean votes(Path folder, String node) {
+    return !Files.exists(folder.resolve(node).resolve(NON_VOTER));
   }
 
   public void noteVotes(String node, boolean votes) throws IOException {

@@ -36,6 +36,7 @@ public final class ClientBuilder {
   private int maxInFlight = 100_000;
   private boolean confirmOnceReadable;
   private boolean runsTheCluster;
+  private boolean hasOneVoter;
   private KeptHeads heads = KeptHeads.NONE;
   private Consumer<HistoryBreak> onBreak = HeadKeeper::warn;
 
@@ -149,6 +150,16 @@ public final class ClientBuilder {
     return this;
   }
 
+  /**
+   * The cluster is known to have one voter, for which no other node need vouch. That lasts until a
+   * node in good standing names more.
+   */
+  @CanIgnoreReturnValue
+  public ClientBuilder oneVoter() {
+    hasOneVoter = true;
+    return this;
+  }
+
   /** What an earlier client knew to be Committed, from {@link TidemarkClient#heads}. */
   @CanIgnoreReturnValue
   public ClientBuilder heads(KeptHeads heads) {
@@ -197,6 +208,7 @@ public final class ClientBuilder {
             maxInFlight,
             confirmOnceReadable,
             runsTheCluster,
+            hasOneVoter,
             heads,
             onBreak);
     if (environment != null) {

@@ -18,5 +18,6 @@ record Settings(
     int maxInFlight,
     boolean confirmOnceReadable,
     boolean runsTheCluster,
+    boolean hasOneVoter,
     KeptHeads heads,
     Consumer<HistoryBreak> onBreak) {}

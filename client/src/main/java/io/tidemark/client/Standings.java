@@ -32,7 +32,7 @@ final class Standings {
 
   private static final long LOOK_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** A smaller cluster may have one voter, which rightly commits with no other node alive. */
+  /** Fewer addresses may be those of one voter, which rightly commits with no other node alive. */
   private static final int LEAST_NODES = 3;
 
   private static final class Standing {
@@ -65,7 +65,7 @@ final class Standings {
     Set<URI> given = new HashSet<>(settings.nodes().values());
     given.addAll(settings.seeds());
     given.addAll(settings.secondOpinions());
-    expectsOthers = given.size() >= LEAST_NODES;
+    expectsOthers = given.size() >= LEAST_NODES && !settings.hasOneVoter();
   }
 
   void welcomed(Link link, Welcome welcome) {
@@ -117,7 +117,7 @@ final class Standings {
           reply.hasWrite() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           link.name()
               + " may be revoked: no other node answers, and it shows no head that another has"
-              + " signed in the last minute by this machine's clock");
+              + " signed in the last minute by this machine's clock. If it is the cluster's only voter, give no other address");
     }
   }
 
@@ -156,6 +156,10 @@ final class Standings {
       // A node of release 0.2.0 names no history, and can show no head.
       expectsOthers =
           standing.welcome.getReplicasCount() >= LEAST_NODES
+              && standing.welcome.getReplicasList().stream()
+                      .filter(each -> !each.getNonVoter())
+                      .count()
+                  > 1
               && (expectsOthers || !standing.welcome.getHistory().isEmpty());
     }
   }

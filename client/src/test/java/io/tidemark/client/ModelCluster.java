@@ -164,6 +164,7 @@ final class ModelCluster implements Environment {
 
     boolean balanced;
     boolean showsHeads = true;
+    boolean votes = true;
     boolean refusesQuestions;
     int pings;
     long incarnation;
@@ -356,7 +357,10 @@ final class ModelCluster implements Environment {
       welcome.setIncarnation(node.incarnation).addAllRevokedSerials(node.revoked);
       members
           .values()
-          .forEach(m -> welcome.addReplicas(Replica.newBuilder().setName(m.name).setUrl(m.url)));
+          .forEach(
+              m ->
+                  welcome.addReplicas(
+                      Replica.newBuilder().setName(m.name).setUrl(m.url).setNonVoter(!m.votes)));
       after(
           0,
           () ->

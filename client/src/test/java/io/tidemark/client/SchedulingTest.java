@@ -855,6 +855,61 @@ class SchedulingTest {
   }
 
   @Test
+  void aClientThatHasMetALoneVoterOutlivesItsNonVoters() {
+    List<Node> nonVoters = leaveOneVoter();
+    client = cluster.client().build();
+    assertThat(writes()).isTrue();
+    nonVoters.forEach(Node::kill);
+    cluster.run(120_000);
+
+    assertThat(writes()).isTrue();
+  }
+
+  @Test
+  void aNewClientThatIsToldOfALoneVoterNeedsNoNonVoter() {
+    leaveOneVoter().forEach(Node::kill);
+    client = cluster.client().oneVoter().build();
+
+    assertThat(writes()).isTrue();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A new client cannot tell a lone voter from a revoked node that poses as one",
+      failsWith = "served")
+  void norDoesOneThatHasOnlyTheirAddresses() {
+    leaveOneVoter().forEach(Node::kill);
+    client = cluster.client().build();
+
+    assertThat(writes()).as("served").isTrue();
+  }
+
+  @Test
+  void aClientThatWasToldOfALoneVoterChecksAgainOnceItHasMetMore() {
+    client = cluster.client().oneVoter().build();
+    assertThat(writes()).isTrue();
+    leaveOneVoter().forEach(Node::kill);
+    cluster.run(120_000);
+    leader.reset();
+
+    assertThat(writes()).isFalse();
+  }
+
+  /** Returns the other nodes, which countersign no heads. */
+  private List<Node> leaveOneVoter() {
+    leader.showsHeads = false;
+    List<Node> others = List.of(far, near.getFirst(), near.getLast());
+    others.forEach(node -> node.votes = false);
+    return others;
+  }
+
+  private boolean writes() {
+    var outcome = client.writeAsync(put());
+    cluster.run(5000);
+    return succeeded(outcome);
+  }
+
+  @Test
   void aClientWritesThoughOnlyOneNodeEverGreetsIt() {
     Stream.of(far, near.getFirst(), near.getLast()).forEach(Node::freeze);
     client = cluster.client().build();

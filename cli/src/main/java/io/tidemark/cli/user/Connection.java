@@ -1,5 +1,6 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Inventory.KeyFiles;
 import io.tidemark.api.Names;
@@ -114,6 +115,10 @@ final class Connection {
       } else {
         builder.secondOpinion(each.url().toString());
       }
+    }
+    if (cluster.names().stream().filter(name -> ClusterFolder.votes(folder.path(), name)).count()
+        == 1) {
+      builder.oneVoter();
     }
     builder.clusterId(cluster.cluster()).incarnation(cluster.incarnation());
     return build(builder, Path.of(cluster.ca()), Path.of(files.cert()), Path.of(files.key()));

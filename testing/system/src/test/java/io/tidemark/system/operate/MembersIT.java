@@ -166,6 +166,7 @@ class MembersIT {
     shell.ok("tidemark member add --dir c b-2 b=127.0.0.1:" + (port + 6));
     assertThat(shell.run("tidemark member promote --dir c b-1").output())
         .contains("b-1 has not caught up");
+    assertThat(shell.ok("tidemark put --dir c notes alone v")).contains("Committed");
     nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/b-1/node.toml"));
     nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/b-2/node.toml"));
     shell.eventually("tidemark get --dir c --node b-1 notes k --view committed", "first");
