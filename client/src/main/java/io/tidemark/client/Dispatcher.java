@@ -138,7 +138,7 @@ final class Dispatcher {
   }
 
   KeptHeads heads() {
-    return keeper.kept();
+    return keeper.believed();
   }
 
   OwnWrites ownWrites() {

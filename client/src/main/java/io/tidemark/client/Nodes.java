@@ -23,6 +23,7 @@ final class Nodes {
       TidemarkException.unavailable("the node's certificate is revoked");
 
   private final RevokedNodes revoked = new RevokedNodes();
+  private final HeadKeeper keeper;
   private final boolean discovers;
   private final long leastIncarnation;
   private final BiFunction<String, @Nullable URI, Link> newLink;
@@ -38,7 +39,8 @@ final class Nodes {
   private String formerLeader = "";
   private String leader = "";
 
-  Nodes(Settings settings, BiFunction<String, @Nullable URI, Link> newLink) {
+  Nodes(Settings settings, HeadKeeper keeper, BiFunction<String, @Nullable URI, Link> newLink) {
+    this.keeper = keeper;
     this.newLink = newLink;
     discovers = !settings.seeds().isEmpty();
     clusterId = settings.clusterId();
@@ -134,6 +136,10 @@ final class Nodes {
     }
     if (welcome.getIncarnation() < leastIncarnation) {
       throw TidemarkException.forbidden(LEFT_OVER + "; stop it");
+    }
+    if (links.stream()
+        .anyMatch(link -> welcome.getRevokedSerialsList().contains(link.lastSerial()))) {
+      keeper.makeWayFor(welcome.getHistory());
     }
     greeter.exchange().heads.welcome(welcome);
     leaveRevoked(greeter, welcome);

@@ -61,9 +61,10 @@ final class Scheduler implements Link.Owner {
     nodes =
         new Nodes(
             settings,
+            keeper,
             (name, url) -> new Link(name, url, environment, alarm, lateness, keeper, this));
     secondOpinions = new SecondOpinions(settings, environment, alarm, nodes, keeper, this);
-    standings = new Standings(settings, nodes, secondOpinions, alarm);
+    standings = new Standings(settings, nodes, secondOpinions, keeper, alarm);
     balancer =
         new Balancer(
             nodes, secondOpinions, settings.region(), alarm, lateness, environment.random());

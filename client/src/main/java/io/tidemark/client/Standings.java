@@ -48,6 +48,7 @@ final class Standings {
 
   private final Nodes nodes;
   private final SecondOpinions secondOpinions;
+  private final HeadKeeper keeper;
   private final Alarm alarm;
   private final boolean runsTheCluster;
   private final Map<Link, Standing> byLink = new HashMap<>();
@@ -57,7 +58,13 @@ final class Standings {
    */
   private boolean expectsOthers;
 
-  Standings(Settings settings, Nodes nodes, SecondOpinions secondOpinions, Alarm alarm) {
+  Standings(
+      Settings settings,
+      Nodes nodes,
+      SecondOpinions secondOpinions,
+      HeadKeeper keeper,
+      Alarm alarm) {
+    this.keeper = keeper;
     this.nodes = nodes;
     this.secondOpinions = secondOpinions;
     this.alarm = alarm;
@@ -77,6 +84,9 @@ final class Standings {
     }
     standing.welcome = welcome;
     standing.lookAtNanos = 0;
+    if (isGood(link, standing) || !expectsOthers) {
+      keeper.believe();
+    }
   }
 
   /** Call it before sending the node anything. */
@@ -108,17 +118,18 @@ final class Standings {
         runsTheCluster
             ? !reply.hasWrite() && !operation.readsUnderALease()
             : reply.hasStatus() && !operation.opensAFeed();
-    if (needsNoSecondWord) {
+    if (needsNoSecondWord && reply.hasStatus()) {
       return;
     }
     Standing standing = byLink.get(link);
-    if (expectsOthers && (standing == null || !isGood(link, standing))) {
+    if (!needsNoSecondWord && expectsOthers && (standing == null || !isGood(link, standing))) {
       throw new TidemarkException(
           reply.hasWrite() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           link.name()
               + " may be revoked: no other node answers, and it shows no head that another has"
               + " signed in the last minute by this machine's clock. If it is the cluster's only voter, give no other address");
     }
+    keeper.believe();
   }
 
   /** An environment that has no certificates has no revocations. */

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.GetReply;
+import io.tidemark.wire.v1.HeadsChecked;
 import io.tidemark.wire.v1.Leadership;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Reply;
@@ -165,6 +167,7 @@ final class ModelCluster implements Environment {
     boolean balanced;
     boolean showsHeads = true;
     boolean votes = true;
+    Optional<Epoch> epoch = Optional.empty();
     boolean refusesQuestions;
     int pings;
     long incarnation;
@@ -290,6 +293,12 @@ final class ModelCluster implements Environment {
               node.pings++;
               after(MILLISECONDS.toNanos(node.trickleMillis), () -> push(pongTo(message)));
             }
+            if (message.hasHeads() && node.epoch.isPresent()) {
+              var checked = HeadsChecked.newBuilder().setNumber(message.getHeads().getNumber());
+              push(
+                  ServerMessage.newBuilder()
+                      .setHeadsChecked(checked.setEpoch(node.epoch.get().toString())));
+            }
             message.getRequestsList().forEach(this::serve);
           });
     }
@@ -354,6 +363,7 @@ final class ModelCluster implements Environment {
 
     void welcome() {
       var welcome = Welcome.newBuilder().setClusterId("c").setNode(node.name);
+      node.epoch.ifPresent(epoch -> welcome.setHistory(epoch.history().hex()));
       welcome.setIncarnation(node.incarnation).addAllRevokedSerials(node.revoked);
       members
           .values()

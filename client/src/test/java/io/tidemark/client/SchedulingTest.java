@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static io.tidemark.client.ClientFixture.failure;
 import static io.tidemark.client.ClientFixture.put;
+import static io.tidemark.client.KeptHeadsTest.epoch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,7 @@ import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -719,6 +721,31 @@ class SchedulingTest {
     assertThat(rogue.requests).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewClientDoesNotKeepTheHistoryOfARevokedNodeThatGreetsFirst(boolean isOffSince) {
+    Node rogue = near.getFirst();
+    rogue.epoch = Optional.of(epoch(2));
+    List<Node> sound = List.of(leader, far, near.getLast());
+    for (Node node : sound) {
+      node.epoch = Optional.of(epoch(1));
+      node.revoked = List.of(rogue.name);
+      node.freeze();
+    }
+    client = cluster.client().timeout(Duration.ofSeconds(4)).build();
+    assertThat(writes()).isFalse();
+    assertThat(client.heads()).isEqualTo(KeptHeads.NONE);
+
+    if (isOffSince) {
+      rogue.kill();
+      cluster.run(100);
+    }
+    sound.forEach(Node::resume);
+
+    assertThat(writes()).isTrue();
+    assertThat(client.heads().epoch()).contains(epoch(1));
+  }
+
   @Test
   void aClientThatKeepsToOneNodeHearsFromAnotherThatItIsRevoked() {
     Node rogue = near.getFirst();
@@ -886,6 +913,8 @@ class SchedulingTest {
 
   @Test
   void aClientThatWasToldOfALoneVoterChecksAgainOnceItHasMetMore() {
+    Stream.of(leader, far, near.getFirst(), near.getLast())
+        .forEach(node -> node.epoch = Optional.of(epoch(1)));
     client = cluster.client().oneVoter().build();
     assertThat(writes()).isTrue();
     leaveOneVoter().forEach(Node::kill);
