@@ -60,6 +60,8 @@ public final class ClusterFolder {
   /** Beside a node's configuration: the keys of the revocations that a restore adds, one a line. */
   private static final String REVOKED = "revoked";
 
+  private static final String REPLACED = "replaced";
+
   /** Long enough for somebody to notice that a node is out, also over holidays. */
   private static final Duration EXPIRY_GAP = Duration.ofDays(14);
 
@@ -147,9 +149,16 @@ public final class ClusterFolder {
       }
     }
     Path revoked = Files.createDirectories(copy.resolve(REVOKED));
-    for (NodeConfig node : configs()) {
-      Path cert = tls(node.name()).cert();
-      if (!Files.notExists(cert)) {
+    var issued = new ArrayList<Path>();
+    configs().forEach(node -> issued.add(tls(node.name()).cert()));
+    // A node may still run with the certificate from before a rotation.
+    if (!Files.notExists(certs.resolve(REPLACED))) {
+      try (var replaced = Files.newDirectoryStream(certs.resolve(REPLACED), "*.pem")) {
+        replaced.forEach(issued::add);
+      }
+    }
+    for (Path cert : issued) {
+      if (!Files.notExists(cert) && Identity.read(cert).principal().role() == Role.NODE) {
         Files.copy(
             cert,
             revoked.resolve(Identity.read(cert).serial() + ".pem"),

@@ -77,6 +77,24 @@ class MainTest {
     assertThat(run("init", "--dir", next, "--from", dir, "b=c.invalid,d.invalid")).isZero();
   }
 
+  @Test
+  void aRestoreRevokesWhatANodeHadBeforeARotationButNotWhatABankHad(@TempDir Path folder)
+      throws IOException {
+    Path old = folder.resolve("old");
+    Path next = folder.resolve("new");
+    assertThat(run("init", "--dir", old.toString(), "a=a.invalid")).isZero();
+    assertThat(run("cert", "issue", "--dir", old.toString(), "north")).isZero();
+    String nodes = Identity.read(old.resolve("a-1/node.pem")).serial();
+    String banks = Identity.read(old.resolve("certs/north.pem")).serial();
+    assertThat(run("cert", "rotate", "--dir", old.toString(), "a-1")).isZero();
+    assertThat(run("cert", "rotate", "--dir", old.toString(), "north")).isZero();
+
+    assertThat(run("init", "--dir", next.toString(), "--from", old.toString())).isZero();
+
+    assertThat(next.resolve("certs/revoked/" + nodes + ".pem")).exists();
+    assertThat(next.resolve("certs/revoked/" + banks + ".pem")).doesNotExist();
+  }
+
   /** A name that 0.1.0 may have revoked is neither renewed nor restored until the folder knows. */
   @Test
   void norDoesOneThatTheFirstReleaseRevoked(@TempDir Path folder) throws IOException {

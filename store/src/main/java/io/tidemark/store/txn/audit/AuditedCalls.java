@@ -18,12 +18,10 @@ import java.util.function.BiConsumer;
 
 /** Gives a write its row in the audit trail. The two commit together, or not at all. */
 public final class AuditedCalls {
-  /** More than fit into an act's details. */
-  private static final int MOST_LISTED_KEYS = 256;
-
   private record Written(String table, String key) {}
 
-  private record Writes(int count, List<Written> keys) {}
+  /** The tables come first, so that they are left when the details are cut. */
+  private record Writes(int count, List<String> tables, List<Written> keys) {}
 
   private AuditedCalls() {}
 
@@ -57,7 +55,8 @@ public final class AuditedCalls {
       // Rows stay for good, so an administrator's everyday traffic shares one for each minute.
       if (owned.size() < all.size()) {
         Instant minute = at.truncatedTo(ChronoUnit.MINUTES);
-        store(actOf(request, minute, "writes", tablesOf(all)), Bytes.EMPTY, put);
+        Bytes tables = Json.write(Map.of("tables", tablesOf(all)));
+        store(actOf(request, minute, "writes", tables), Bytes.EMPTY, put);
       }
     }
   }
@@ -68,19 +67,16 @@ public final class AuditedCalls {
     return slash > 0 && Names.isValid(key.substring(0, slash));
   }
 
-  private static Bytes keysOf(List<Mutation> writes) {
+  static Bytes keysOf(List<Mutation> writes) {
     return Json.write(
         new Writes(
             writes.size(),
-            writes.stream()
-                .limit(MOST_LISTED_KEYS)
-                .map(each -> new Written(each.table(), each.key().asUtf8()))
-                .toList()));
+            tablesOf(writes),
+            writes.stream().map(each -> new Written(each.table(), each.key().asUtf8())).toList()));
   }
 
-  private static Bytes tablesOf(List<Mutation> writes) {
-    return Json.write(
-        Map.of("tables", writes.stream().map(Mutation::table).distinct().sorted().toList()));
+  private static List<String> tablesOf(List<Mutation> writes) {
+    return writes.stream().map(Mutation::table).distinct().sorted().toList();
   }
 
   private static Act actOf(Request request, Instant at, String name, Bytes details) {
