@@ -168,7 +168,7 @@ record ClusterStatus(
         best.getClusterId(),
         best.getWritable() && admitsBanks(best) && stop == null && behindArchive.isEmpty(),
         leads(best) ? best.getFailuresSurvivable() : null,
-        stop != null ? stop.reason() : behindArchive.orElse(orNull(best.getLimitedBy())),
+        stop != null ? stop.reason() : behindArchive.orElse(limitOf(best)),
         stop,
         orNull(best.getLeader()),
         orNull(best.getLeaderRegion()),
@@ -195,6 +195,24 @@ record ClusterStatus(
         VersionStatus.all(answers).stream().filter(VersionStatus::isCurrent).toList());
   }
 
+  /** Whether every kind of write is possible, payments included. */
+  boolean takesPayments() {
+    return writable && (time == null || time.refusal() == null);
+  }
+
+  /** Says in a few words which writes are possible. */
+  static String writes(boolean writable, boolean takesPayments) {
+    return takesPayments ? "possible" : writable ? "NOT POSSIBLE for payments" : "NOT POSSIBLE";
+  }
+
+  /** What stops all writes comes first, then what stops payments, and then what slows writes. */
+  private static @Nullable String limitOf(NodeStatus node) {
+    String refusal = node.getClocks().getRefusal();
+    return node.getWritable() && admitsBanks(node) && !refusal.isEmpty()
+        ? refusal
+        : orNull(node.getLimitedBy());
+  }
+
   private static Stream<String> warningsOf(NodeStatus node) {
     return Stream.concat(
         node.getWarningsList().stream(),
@@ -205,7 +223,7 @@ record ClusterStatus(
     List<List<String>> summary =
         List.of(
             List.of("Cluster", cluster),
-            List.of("Writes", writable ? "possible" : "NOT POSSIBLE"),
+            List.of("Writes", writes(writable, takesPayments())),
             List.of("Survives", survives()),
             List.of("Limited by", Objects.requireNonNullElse(limitedBy, "nothing")),
             List.of("Disk", disk.text()),

@@ -52,7 +52,7 @@ public final class StatusCommand extends ClientCommand {
       copyRevocations();
       noteArchivesReach(answers.values());
     }
-    return status.writable() ? Exit.OK : Exit.UNHEALTHY;
+    return status.takesPayments() ? Exit.OK : Exit.UNHEALTHY;
   }
 
   private void noteAnyFork(@Nullable StopStatus stop) {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.user;
 
+import com.google.common.base.Strings;
 import io.tidemark.wire.v1.Clocks;
 import io.tidemark.wire.v1.NodeStatus;
 import java.time.Instant;
@@ -17,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  *     clock
  * @param clocks the time of the majority's wall clocks
  * @param warnings where they disagree
+ * @param refusal why dated rows, such as payments, are refused; null if they are not
  */
-record TimeStatus(@Nullable Instant ledger, Instant clocks, List<String> warnings) {
+record TimeStatus(
+    @Nullable Instant ledger, Instant clocks, List<String> warnings, @Nullable String refusal) {
   private static final long NOTABLE_MILLIS = 2000;
 
   /** Goes by the answer {@code best}. Null if that node does not know the time. */
@@ -49,7 +52,8 @@ record TimeStatus(@Nullable Instant ledger, Instant clocks, List<String> warning
     return new TimeStatus(
         clocks.hasLedgerMs() ? Instant.ofEpochMilli(clocks.getLedgerMs()) : null,
         Instant.ofEpochMilli(clocks.getMajorityMs()),
-        warnings);
+        warnings,
+        Strings.emptyToNull(clocks.getRefusal()));
   }
 
   String text() {

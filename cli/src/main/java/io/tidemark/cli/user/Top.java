@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Top(
     boolean writable,
+    boolean takesPayments,
     @Nullable String limitedBy,
     long oldestPendingMs,
     Writes total,
@@ -75,6 +76,7 @@ record Top(
     ClusterStatus status = ClusterStatus.of(after, FolderKey.UNKNOWN);
     return new Top(
         status.writable(),
+        status.takesPayments(),
         status.limitedBy(),
         after.values().stream().mapToLong(NodeStatus::getOldestPendingMs).max().orElse(0),
         writes("all", total, bounds),
@@ -114,7 +116,7 @@ record Top(
     String heading =
         "Writes are %s%s. Oldest Pending: %d ms"
             .formatted(
-                writable ? "possible" : "NOT POSSIBLE",
+                ClusterStatus.writes(writable, takesPayments),
                 limitedBy == null ? "" : ", limited by " + limitedBy,
                 oldestPendingMs);
     String gap = System.lineSeparator().repeat(2);

@@ -7,6 +7,7 @@ import io.tidemark.server.keys.Keyring;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
 import io.tidemark.wire.v1.NodeStatus;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,25 @@ class ClusterStatusTest {
     assertThat(text(leader.build(), aware.build()))
         .as("if it is left with a history that was given up")
         .doesNotContain("NOT POSSIBLE");
+  }
+
+  @Test
+  void statusAndTopSayWhyALeaderRefusesToDatePayments() {
+    NodeStatus.Builder leader =
+        node("a", NEW, OLD, RIGHT).toBuilder().setRole("leader").setWritable(true);
+    NodeStatus.Builder other = node("b", NEW, OLD, RIGHT).toBuilder().setWritable(true);
+    other.getClocksBuilder().setRefusal("the clocks are apart");
+    assertThat(text(leader.build(), other.build()))
+        .as("only a leader dates")
+        .doesNotContain("NOT POSSIBLE");
+
+    leader.setClocks(other.getClocks());
+    Map<String, NodeStatus> answers = Map.of("a", leader.build());
+
+    assertThat(ClusterStatus.of(answers, KEY).takesPayments()).isFalse();
+    assertThat(List.of(text(leader.build(), other.build()), Top.between(answers, answers).text(1)))
+        .allSatisfy(
+            text -> assertThat(text).contains("NOT POSSIBLE for payments", "the clocks are apart"));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.tidemark.replica.lead;
 
 import io.tidemark.api.TidemarkException;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a leader from giving a payment a date that would put it into an earlier statement. */
@@ -19,19 +20,25 @@ public final class EarlyDates {
    */
   public static @Nullable TidemarkException objectionTo(
       long dateMillis, long wallMillis, Duration doubt) {
+    return causeAgainst(dateMillis, wallMillis, doubt)
+        .map(cause -> TidemarkException.unavailable("this write cannot be dated: " + cause))
+        .orElse(null);
+  }
+
+  /** The cause of such an objection, with what to do about it. */
+  public static Optional<String> causeAgainst(long dateMillis, long wallMillis, Duration doubt) {
     Duration behind = Duration.ofMillis(wallMillis - dateMillis);
     if (behind.compareTo(TOLERANCE) > 0) {
-      return TidemarkException.unavailable(
-          ("this write cannot be dated: the ledger's time is %d s behind the nodes' clocks. An"
-                  + " administrator must run 'tidemark advance-time', or set the clocks right")
+      return Optional.of(
+          ("the ledger's time is %d s behind the nodes' clocks. An administrator must run"
+                  + " 'tidemark advance-time', or set the clocks right")
               .formatted(behind.toSeconds()));
     }
     if (doubt.compareTo(TOLERANCE.minus(behind)) > 0) {
-      return TidemarkException.unavailable(
-          ("this write cannot be dated: the nodes' clocks are %d s apart. An operator must set them"
-                  + " right, or start another node")
+      return Optional.of(
+          "the nodes' clocks are %d s apart. An operator must set them right, or start another node"
               .formatted(doubt.toSeconds()));
     }
-    return null;
+    return Optional.empty();
   }
 }

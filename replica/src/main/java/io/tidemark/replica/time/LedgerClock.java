@@ -2,6 +2,7 @@ package io.tidemark.replica.time;
 
 import io.tidemark.replica.lead.EarlyDates;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -81,6 +82,13 @@ public final class LedgerClock {
   public synchronized OptionalLong reading() {
     run();
     return isWarm ? OptionalLong.of((long) millis) : OptionalLong.empty();
+  }
+
+  /** Why a leader with this clock would date no row now. */
+  public synchronized Optional<String> refusal() {
+    run();
+    long wall = clocks.millis();
+    return EarlyDates.causeAgainst(millis > 0 ? (long) millis : wall, wall, clocks.doubt());
   }
 
   /** Takes a peer's {@link #reading}. One that was held up is too early, which does no harm. */

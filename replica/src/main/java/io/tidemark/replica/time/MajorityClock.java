@@ -106,9 +106,9 @@ public final class MajorityClock implements InstantSource, LedgerClock.Sources {
   public synchronized void inherit(long millis, long stamp) {
     long now = nanos.getAsLong();
     if (!everClear && isPrompt(stamp, now)) {
-      agreeOn(millis, now);
       everClear = true;
       doubt = Duration.ZERO;
+      agreeOn(millis, now);
     }
   }
 
@@ -144,9 +144,10 @@ public final class MajorityClock implements InstantSource, LedgerClock.Sources {
             .filter(time -> time >= loggedMillis - AGREEMENT_MILLIS)
             .findFirst()
             .orElse(reached);
-    agreeOn(everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : earliest, now);
+    long millis = everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : earliest;
     everClear |= highest - earliest <= AGREEMENT_MILLIS;
     doubt = Duration.ofMillis(everClear ? 0 : highest - earliest);
+    agreeOn(millis, now); // Whoever finds the time known must find its doubt too.
     supported = highest - reached <= DISAGREEMENT_MILLIS;
   }
 

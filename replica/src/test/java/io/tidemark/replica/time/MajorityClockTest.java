@@ -184,6 +184,23 @@ class MajorityClockTest {
     assertThat(clock.ledger().dateAfter(logged)).isEqualTo(trueMillis);
   }
 
+  @Test
+  void theStatusHasTheCauseOfEitherObjectionForAsLongAsItLasts() {
+    long logged = trueMillis - 9 * DAY;
+    clock.recall(logged);
+    clock.hear("b", trueMillis - DAY, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.ledger().refusal().orElseThrow()).contains("86400 s apart");
+
+    clock.hear("b", trueMillis - 30_000, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(objectionAfter(logged)).hasMessageContaining("advance-time");
+    assertThat(clock.ledger().refusal().orElseThrow()).contains("advance-time");
+
+    clock.ledger().advanceTo(trueMillis);
+    assertThat(clock.ledger().refusal()).isEmpty();
+  }
+
   private Throwable objectionAfter(long loggedMillis) {
     return EarlyDates.objectionTo(
         clock.ledger().dateAfter(loggedMillis), clock.millis(), clock.doubt());

@@ -219,6 +219,7 @@ public final class NodeStatuses {
       var clocks = status.getClocksBuilder();
       clocks.setOwnMs(clock.ownMillis()).setMajorityMs(clock.millis());
       clock.ledger().reading().ifPresent(clocks::setLedgerMs);
+      clock.ledger().refusal().ifPresent(clocks::setRefusal);
     }
     Optional.ofNullable(replicaStatus.stop()).map(NodeStatuses::stop).ifPresent(status::setStop);
     pins.stream().findFirst().map(Wire::version).ifPresent(status::setOldestPin);
