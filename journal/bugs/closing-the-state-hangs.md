@@ -6,12 +6,18 @@ Kind: crash or hang. State: partly fixed; the rest is a [known issue](../../docs
 
 **How it showed.** The node said that it would open its storage again, closed its client port, and stayed so. `SIGTERM` did not end it.
 
-**Cause.** RocksDB's close did not return. By reasoning, it waits for a recovery from a full disk that has itself failed.
+**Cause.** RocksDB's close did not return. If an atomic flush fails at the sync of its folder, RocksDB leaves its write buffers marked as being flushed. To resume after a full disk it flushes again, and that flush waits for the first one for ever.
+I found that by failing each of the folder's syncs in turn. The failed write of the `MANIFEST`, which the tester's case began with, plays no part.
 
-**Fix.** The engine waits 30 s for that call, and then throws an `Error`. A node exits with code 70, and its service manager starts it again. An embedded store's `close` throws.
+**Fix.** A node no longer lets RocksDB resume once its writes have stopped (`NoResumption`). It opens its storage again when there is room, as it always did after an exhausted quota.
+Besides, the engine waits only 30 s for a close, and then throws an `Error`, at which a node exits with code 70.
 
-**Ruled out.** The Java binding cannot end that recovery, and the process cannot open the files again while RocksDB holds their lock.
+**Failed tries.** Cancelling the background work before the close does not wake the waiting flush. The process cannot open the files again while RocksDB holds their lock.
+Refusing only the resumption after a folder's sync is not possible, since the Java binding fails on that reason before it asks the listener.
 
-**Test.** `DatabaseTest.aCloseThatHangsIsAnErrorWhichStopsANode` covers the limit. Only the tester's case makes RocksDB hang.
+**Left.** An embedded store cannot open itself again, so it still lets RocksDB resume.
 
-**Cost.** A close that is merely that slow ends the process too, which costs a replay.
+**Tests.** `FullFolderIT`, seen to fail without the fix. `DatabaseTest.aCloseThatHangsIsAnErrorWhichStopsANode` covers the limit.
+
+**Cost.** After any flush that has met a full disk, a node resumes 6 to 12 s after there is room, and closes its connections to do so. With ample room it used to take up to 5 s and keep them. The binding prints an `IllegalArgumentException` into the log each time.
+A close that is merely slower than 30 s ends the process, which costs a replay.

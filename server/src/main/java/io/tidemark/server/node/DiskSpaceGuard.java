@@ -12,7 +12,7 @@ import java.util.concurrent.ThreadLocalRandom;
 final class DiskSpaceGuard {
   private static final long MEASURE_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** RocksDB looks for room every five seconds, and gets its chance first. */
+  /** The room must last this long, since opening the engine again closes all connections. */
   private static final long PROBE_NANOS = Duration.ofSeconds(6).toNanos();
 
   private static final String PROBE_FILE = "probe";

@@ -2,6 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.thread.Priorities;
+import io.tidemark.store.engine.rocks.db.NoResumption;
 import io.tidemark.store.engine.rocks.db.Preloader;
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
@@ -42,6 +43,7 @@ public final class NodeMain {
     Runtime.getRuntime().addShutdownHook(hook);
     try {
       Preloader.enable();
+      NoResumption.enable();
       Node node = Node.start(configFile);
       started.set(node);
       return node;

@@ -27,6 +27,7 @@ public final class FaultyDisk {
   private static final int OPEN_ERROR_OFFSET = 4 * Integer.BYTES;
   private static final int BAD_WRITE_OFFSET = 5 * Integer.BYTES;
   private static final int CLOCK_STEP_OFFSET = 6 * Integer.BYTES + PATH_PART_BYTES;
+  private static final int FOLDER_ERROR_OFFSET = CLOCK_STEP_OFFSET + Integer.BYTES;
 
   private final Path library;
   private final Path data;
@@ -79,6 +80,12 @@ public final class FaultyDisk {
   /** Likewise, for the files that have this in their paths. */
   public void fillFor(String pathPart) throws IOException {
     set(0, ENOSPC, 0, 0, pathPart);
+  }
+
+  /** Finds no room for the name of such a file: the sync of its folder fails after its own. */
+  public void fillForNamesOf(String pathPart) throws IOException {
+    set(0, 0, 0, 0, pathPart);
+    setField(FOLDER_ERROR_OFFSET, ENOSPC);
   }
 
   /** Fails the same writes as a quota does, while the disk shows room. */
@@ -136,7 +143,7 @@ public final class FaultyDisk {
   private void set(int syncDelayMillis, int writeError, int readError, int capacityMib, String only)
       throws IOException {
     var state =
-        ByteBuffer.allocate(7 * Integer.BYTES + PATH_PART_BYTES).order(ByteOrder.nativeOrder());
+        ByteBuffer.allocate(8 * Integer.BYTES + PATH_PART_BYTES).order(ByteOrder.nativeOrder());
     state.putInt(syncDelayMillis).putInt(writeError).putInt(readError).putInt(capacityMib);
     state.putInt(0).putInt(0).put(only.getBytes(UTF_8)).put((byte) 0);
     // Never truncated, because the node has it mapped.

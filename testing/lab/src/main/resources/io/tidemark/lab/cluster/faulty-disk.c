@@ -30,6 +30,7 @@ struct state {
   int32_t bad_write;    /* 1 to store one file wrongly, or 2 for one that a compaction writes. */
   char only[64];        /* A part of the path of every file that is affected. */
   int32_t clock_step_s; /* Added to the wall clock. */
+  int32_t folder_error; /* As errno, or 0, for the sync of a folder after that of such a file. */
 };
 
 static const struct state healthy;
@@ -169,14 +170,26 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
   return result;
 }
 
+static int fails_to_sync(int fd) {
+  static __thread int follows_a_file;
+  struct stat file;
+  int error = disk->folder_error;
+  if (!error || fstat(fd, &file)) return 0;
+  if (!S_ISDIR(file.st_mode)) follows_a_file |= is_on_disk(fd);
+  if (!S_ISDIR(file.st_mode) || !follows_a_file) return 0;
+  follows_a_file = 0;
+  errno = error;
+  return 1;
+}
+
 int fsync(int fd) {
   stall(fd);
-  return REAL(fsync)(fd);
+  return fails_to_sync(fd) ? -1 : REAL(fsync)(fd);
 }
 
 int fdatasync(int fd) {
   stall(fd);
-  return REAL(fdatasync)(fd);
+  return fails_to_sync(fd) ? -1 : REAL(fdatasync)(fd);
 }
 
 /* The node asks this about its data folder, for its status. */

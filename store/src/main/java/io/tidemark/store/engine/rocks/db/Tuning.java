@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
+import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -52,6 +53,7 @@ public final class Tuning implements AutoCloseable {
   private final Cache blockCache;
   private final SstFileManager deletes = own(pacedDeletes());
   private final Preloader preloader = own(new Preloader());
+  private final NoResumption noResumption = own(new NoResumption());
 
   public Tuning(long memoryBytes) {
     writeBufferBytes = writeBufferBytes(memoryBytes);
@@ -138,7 +140,7 @@ public final class Tuning implements AutoCloseable {
     settings.put("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
     return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(settings)))
         .setSstFileManager(deletes)
-        .setListeners(Preloader.isEnabled() ? List.of(preloader) : List.of())
+        .setListeners(listeners())
         .setAllowFAllocate(false)
         .setMaxOpenFiles(openFiles(Platform.openFileLimit()))
         .setCreateIfMissing(true)
@@ -156,6 +158,17 @@ public final class Tuning implements AutoCloseable {
         .setMaxManifestFileSize(16 * MIB)
         .setMaxLogFileSize(8 * MIB)
         .setKeepLogFileNum(3);
+  }
+
+  private List<AbstractEventListener> listeners() {
+    List<AbstractEventListener> listeners = new ArrayList<>();
+    if (Preloader.isEnabled()) {
+      listeners.add(preloader);
+    }
+    if (NoResumption.isEnabled()) {
+      listeners.add(noResumption);
+    }
+    return listeners;
   }
 
   /** A file is then opened only when a read needs it. Every block is still checked. */
