@@ -1,6 +1,6 @@
 # The name of a member that only the log listed could be revoked
 
-Kind: promise. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
+Kind: promise. State: fixed.
 
 **Found by** an independent tester (a model), by reading. I then showed it on a real node.
 
@@ -10,8 +10,10 @@ Kind: promise. State: partly fixed; the rest is a [known issue](../../docs/known
 
 **Fix.** It also asks the list of members in the node's log.
 
-**Left.** The two commands can still race, if the revocation reaches a node before the new list does. The member is then a non-voter that cannot connect, and `member remove` takes it out.
+**The race.** The two commands could still both succeed, since each was checked on some node before it reached the log. The leader's core thread orders both, so `MemberNames` now checks there too.
+The sequencer refuses an administrator's revocation of a name that the latest list of members has. A new member is put off if the window has a revocation of its name, Pending or not, above the version that was checked.
+A lock around the two commands was rejected, because a follower can offer its write to a later leader. A leader of 0.3.0 still lets both through.
 
-**Test.** `MembersIT.aMemberThatOnlyTheLogListsIsShownComparedAndRemoved`, seen to fail without the fix.
+**Test.** `MembersIT.aMemberThatOnlyTheLogListsIsShownComparedAndRemoved`, seen to fail without the fix. `RevokedNameTest` has both orders of the race.
 
-**Cost.** None.
+**Cost.** The sequencer compares each transaction's role, and looks at the keys of an administrator's.

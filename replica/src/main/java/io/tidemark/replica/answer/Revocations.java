@@ -9,6 +9,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.replica.lead.MemberNames;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
@@ -31,7 +32,7 @@ public final class Revocations {
   public static final String TABLE = "sys.revoked";
 
   /** A row's key is a serial number in hexadecimal, or this and a name. */
-  public static final String NAME_PREFIX = "name/";
+  public static final String NAME_PREFIX = MemberNames.REVOKED_PREFIX;
 
   public static final String UNCONFIRMED =
       "a recovery may have lost revocations, so only administrators are served until one runs"

@@ -25,6 +25,7 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
 import java.util.ArrayDeque;
@@ -348,6 +349,11 @@ public final class WritePath {
     @Override
     public @Nullable TidemarkException objectionTo(long dateMillis, long wallMillis) {
       return EarlyDates.objectionTo(dateMillis, wallMillis, environment.clockDoubt());
+    }
+
+    @Override
+    public @Nullable TidemarkException objectionTo(FlatRun run) {
+      return MemberNames.objectionTo(run, consensus.membership());
     }
 
     @Override

@@ -60,7 +60,7 @@ public final class LocalReplicaService implements ReplicaService {
     this.proposer = proposer;
     admin = new ReplicaAdmin(replica, clock);
     core.afterStep(admin::check);
-    changes = new MemberChanges(replica.consensus(), clock);
+    changes = new MemberChanges(replica.consensus(), store, clock);
     core.afterStep(changes::check);
   }
 
@@ -228,8 +228,8 @@ public final class LocalReplicaService implements ReplicaService {
   }
 
   @Override
-  public CompletableFuture<Membership> changeMembers(MemberChange change) {
-    return completedFuture(change).thenComposeAsync(changes::begin, core);
+  public CompletableFuture<Membership> changeMembers(MemberChange change, long checkedSeqno) {
+    return completedFuture(changes).thenComposeAsync(s -> s.begin(change, checkedSeqno), core);
   }
 
   @Override

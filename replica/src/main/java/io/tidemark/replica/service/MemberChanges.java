@@ -5,6 +5,8 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.Membership;
+import io.tidemark.replica.lead.MemberNames;
+import io.tidemark.store.Store;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +23,20 @@ final class MemberChanges {
       CompletableFuture<Membership> result) {}
 
   private final Consensus consensus;
+  private final Store store;
   private final LongSupplier clock;
   private @Nullable Running running;
 
-  MemberChanges(Consensus consensus, LongSupplier clock) {
+  MemberChanges(Consensus consensus, Store store, LongSupplier clock) {
+    this.store = store;
     this.consensus = consensus;
     this.clock = clock;
   }
 
-  CompletableFuture<Membership> begin(MemberChange change) {
+  CompletableFuture<Membership> begin(MemberChange change, long checkedSeqno) {
+    if (change.kind() == MemberChange.Kind.ADD) {
+      MemberNames.requireStillUnrevoked(change.name(), checkedSeqno, store, consensus.term());
+    }
     Membership before = consensus.membership();
     try {
       if (running != null || !consensus.change(change)) {

@@ -118,8 +118,12 @@ public interface ReplicaService {
   /** Keeps this node from standing in elections, as it is about to stop. */
   void retire();
 
-  /** Only the leader accepts this. Completes with the members once the change is Committed. */
-  CompletableFuture<Membership> changeMembers(MemberChange change);
+  /**
+   * Only the leader accepts this. Completes with the members once the change is Committed.
+   *
+   * @param checkedSeqno up to where the caller has found a new member's name unrevoked
+   */
+  CompletableFuture<Membership> changeMembers(MemberChange change, long checkedSeqno);
 
   /** Lets a roll call go on with the named members only. Empty if this node is not calling one. */
   CompletableFuture<Optional<RecoveryPlan>> recover(

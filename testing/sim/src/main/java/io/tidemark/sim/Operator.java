@@ -27,7 +27,8 @@ final class Operator {
 
   /** Asks one node, on its own thread. */
   static CompletableFuture<Membership> ask(Node node, Kind kind, String name) {
-    return node.service().changeMembers(new MemberChange(kind, name));
+    return node.service()
+        .changeMembers(new MemberChange(kind, name), node.replicaStatus().committed().seqno());
   }
 
   void replace(Machine machine) {

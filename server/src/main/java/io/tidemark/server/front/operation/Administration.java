@@ -7,6 +7,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.NodeId;
 import io.tidemark.replica.answer.Revocations;
+import io.tidemark.replica.lead.MemberNames;
 import io.tidemark.replica.receipt.ReceiptIssuer;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
@@ -68,19 +69,22 @@ final class Administration {
         .thenApply(leader -> done(leader + " leads now"));
   }
 
-  /** The members would refuse a new machine of a revoked name. It reads the store. */
-  void requireUnrevokedName(ChangeMemberRequest request) {
-    if (request.getKind() == ChangeMemberRequest.Kind.ADD
-        || request.getKind() == ChangeMemberRequest.Kind.REPLACE) {
-      revocations.refresh(replica.replicaStatus().committed());
-      if (revocations.keys().contains(Revocations.NAME_PREFIX + request.getName())) {
+  /** The members would refuse a new machine of a revoked name. */
+  private void requireUnrevokedName(MemberChange change, TxId committed) {
+    if (change.kind() == MemberChange.Kind.ADD || change.kind() == MemberChange.Kind.REPLACE) {
+      revocations.refresh(committed);
+      if (revocations.keys().contains(Revocations.NAME_PREFIX + change.name())) {
         throw TidemarkException.badRequest(
-            request.getName() + " was revoked by name, which is for good; use another name");
+            change.name() + " was revoked by name, which is for good; use another name");
       }
     }
   }
 
-  CompletableFuture<AdminReply> changeMember(Caller caller, ChangeMemberRequest request) {
+  /** A change against which nothing speaks in the state at this sequence number. */
+  record CheckedChange(MemberChange change, long seqno) {}
+
+  /** It reads the store. */
+  CheckedChange checkChange(Caller caller, ChangeMemberRequest request) {
     String name = Names.require("node", request.getName());
     MemberChange.Kind kind =
         switch (request.getKind()) {
@@ -91,12 +95,18 @@ final class Administration {
           case KIND_UNSPECIFIED, UNRECOGNIZED ->
               throw TidemarkException.badRequest("the change is of no kind that this node knows");
         };
+    var change = new MemberChange(kind, name);
     ReplicaStatus replicaStatus = replica.replicaStatus();
+    requireUnrevokedName(change, replicaStatus.committed());
     if (replicaStatus.leading() && !replicaStatus.serving()) {
       throw TidemarkException.unavailable("this node cannot yet tell who is revoked; ask again");
     }
     LOG.info("{} asks for a change of members: {} {}", caller.principal().name(), kind, name);
-    var change = new MemberChange(kind, name);
+    return new CheckedChange(change, replicaStatus.committed().seqno());
+  }
+
+  CompletableFuture<AdminReply> changeMember(CheckedChange checked) {
+    MemberChange change = checked.change();
     return receipts
         .prepareFor(change)
         .completeOnTimeout(false, HAND_OVER_WAIT.toNanos(), TimeUnit.NANOSECONDS)
@@ -106,13 +116,13 @@ final class Administration {
                 throw TidemarkException.unavailable(
                     "the voters have not yet signed the change of their keys, which receipt policies need; ask again, and if this lasts, transfer the lead");
               }
-              return replica.changeMembers(change);
+              return replica.changeMembers(change, checked.seqno());
             })
         .thenApply(
             members ->
                 AdminReply.newBuilder()
                     .setMessage("the voters are " + members.voters())
-                    .setGeneration(members.named(name).map(NodeId::generation).orElse(0))
+                    .setGeneration(members.named(change.name()).map(NodeId::generation).orElse(0))
                     .build());
   }
 
@@ -178,8 +188,7 @@ final class Administration {
             report -> {
               if (config.get().member(name).isPresent()
                   || report.members().stream().anyMatch(member -> member.name().equals(name))) {
-                throw TidemarkException.badRequest(
-                    "a node's successor keeps its name, so revoke " + name + " by serial number");
+                throw MemberNames.notRevocable(name);
               }
             });
   }

@@ -287,12 +287,8 @@ public final class Operations {
         yield Tasks.run(
                 Tasks.now(),
                 caller.account().readers(),
-                () -> {
-                  Caller admitted = stillAdmitted(caller);
-                  administration.requireUnrevokedName(request.getChangeMember());
-                  return admitted;
-                })
-            .thenCompose(admin -> administration.changeMember(admin, request.getChangeMember()))
+                () -> administration.checkChange(stillAdmitted(caller), request.getChangeMember()))
+            .thenCompose(administration::changeMember)
             .thenApply(reply::setAdmin);
       }
       case RECOVER -> {

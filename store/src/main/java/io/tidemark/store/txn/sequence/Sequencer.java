@@ -110,6 +110,11 @@ public final class Sequencer<T> {
     default @Nullable TidemarkException objectionTo(long dateMillis, long wallMillis) {
       return null;
     }
+
+    /** Why a run that holds may not take effect, or null. */
+    default @Nullable TidemarkException objectionTo(FlatRun run) {
+      return null;
+    }
   }
 
   private final Store store;
@@ -386,8 +391,12 @@ public final class Sequencer<T> {
     if (batch.isEmpty()) {
       dateNextBatch();
     }
-    if (objection != null && run.keys().anyMatch(key -> key.dateOffset() != KeyAccess.UNDATED)) {
-      hold(contender.prepared(), new Outcome.Refused(objection));
+    TidemarkException refusal =
+        objection != null && run.keys().anyMatch(key -> key.dateOffset() != KeyAccess.UNDATED)
+            ? objection
+            : output.objectionTo(run);
+    if (refusal != null) {
+      hold(contender.prepared(), new Outcome.Refused(refusal));
       return Fate.OTHER;
     }
     if (batch.dateMillis() < run.earliestMillis()) {
