@@ -56,9 +56,13 @@ final class PendingFile {
   private @Nullable String inBoth;
 
   PendingFile(Disk disk, InstantSource clock) {
+    this(disk, "pending", clock);
+  }
+
+  PendingFile(Disk disk, String stem, InstantSource clock) {
     this.clock = clock;
     files =
-        Stream.of("pending-0", "pending-1")
+        Stream.of(stem + "-0", stem + "-1")
             .map(name -> new MetaFile<>(disk, name, FORMAT, Copy::encode, Copy::decode))
             .toList();
     List<Stored<Copy>> found = files.stream().map(MetaFile::read).toList();

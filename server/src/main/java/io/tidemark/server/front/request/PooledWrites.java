@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,10 @@ import org.jspecify.annotations.Nullable;
  * one. The file of an earlier release may also name certificates at an address. Thread-safe.
  */
 public final class PooledWrites {
-  /** While so many of an identity's sources have open writes, no other is answered as Pending. */
+  /**
+   * While so many of an identity's sources have open writes, no other is answered as Pending.
+   * Tokens that are only owed notices then move to the {@link ShelvedNotices}, and no longer count.
+   */
   static final int MOST_SOURCES = 256;
 
   private static final String ANY_SOURCE = "*";
@@ -101,7 +105,11 @@ public final class PooledWrites {
     @Override
     public boolean canKeep() {
       return awaitsAcknowledgement()
-          && pool(identity).hasRoomFor(sources.getFirst(), replicaStatus.get());
+          && pool(identity)
+              .hasRoomFor(
+                  sources.getFirst(),
+                  replicaStatus.get(),
+                  (token, ids) -> shelf.take(identity, token, ids));
     }
 
     @Override
@@ -117,7 +125,7 @@ public final class PooledWrites {
 
     @Override
     public void acknowledged(TxId id) {
-      if (id.equals(file.doubt())) {
+      if (id.equals(doubt())) {
         var _ = pool(identity).isOwedDoubt(sources.getFirst(), true);
       }
     }
@@ -131,12 +139,13 @@ public final class PooledWrites {
 
     @Override
     public void changed() {
+      shelf.changed(identity, sources.getFirst());
       var _ = saveSoon();
     }
 
     @Override
     public void requireRemembered(boolean heard) {
-      TxId doubt = file.doubt();
+      TxId doubt = doubt();
       if (doubt != null && pool(identity).isOwedDoubt(sources.getFirst(), heard)) {
         throw TidemarkException.about(
             ErrorCode.ROLLED_BACK,
@@ -168,10 +177,28 @@ public final class PooledWrites {
       write.accept(bySource.computeIfAbsent(source, _ -> new OwnWrites()));
     }
 
-    synchronized boolean hasRoomFor(String source, ReplicaStatus now) {
-      return bySource.size() < MOST_SOURCES
-          || bySource.containsKey(source)
-          || open(now).size() < MOST_SOURCES;
+    synchronized boolean hasRoomFor(
+        String source, ReplicaStatus now, BiPredicate<String, Set<TxId>> shelve) {
+      if (bySource.size() < MOST_SOURCES || bySource.containsKey(source)) {
+        return true;
+      }
+      Map<String, Set<TxId>> open = open(now);
+      if (open.size() >= MOST_SOURCES) {
+        open.forEach(
+            (other, ids) -> {
+              if (isSettledToken(other) && shelve.test(other, ids)) {
+                bySource.remove(other);
+              }
+            });
+      }
+      return bySource.size() < MOST_SOURCES;
+    }
+
+    private boolean isSettledToken(String source) {
+      OwnWrites own = of(source);
+      synchronized (own) {
+        return source.startsWith(TOKEN) && !source.equals(TOKEN) && own.oldestUnsettled() == null;
+      }
     }
 
     /** Whether the source has yet to be told that the file was damaged. */
@@ -200,6 +227,7 @@ public final class PooledWrites {
 
   private final Supplier<ReplicaStatus> replicaStatus;
   private final PendingFile file;
+  private final ShelvedNotices shelf;
   private final Executor saver;
   private final Map<Principal, Pool> pools = new ConcurrentHashMap<>();
 
@@ -214,6 +242,7 @@ public final class PooledWrites {
   public PooledWrites(Supplier<ReplicaStatus> replicaStatus, Disk dataFolder, Executor saver) {
     this.replicaStatus = replicaStatus;
     this.file = new PendingFile(dataFolder, InstantSource.system());
+    this.shelf = new ShelvedNotices(dataFolder);
     this.saver = saver;
     boolean namesTokens = file.text().endsWith(NAMES_TOKENS);
     file.text().lines().forEach(line -> recall(List.of(line.split(" ", -1)), namesTokens));
@@ -237,7 +266,8 @@ public final class PooledWrites {
     Pool pool = pool(identity);
     return new PendingWrites(
         replicaStatus,
-        () -> List.of(pool.of(TOKEN + token), pool.of(TOKEN)),
+        // A notice that is being shelved is in the first or the second, if asked in this order.
+        () -> List.of(pool.of(TOKEN + token), shelf.of(identity, TOKEN + token), pool.of(TOKEN)),
         pool.recalled,
         new Saving(identity, List.of(TOKEN + token, ANY_SOURCE), connection));
   }
@@ -249,6 +279,11 @@ public final class PooledWrites {
   PendingWrites ofSession(Connection connection) {
     List<OwnWrites> scopes = List.of(connection.ofTokens());
     return new PendingWrites(replicaStatus, () -> scopes, TxId.ZERO, KEEPS_NOTHING);
+  }
+
+  private @Nullable TxId doubt() {
+    TxId own = file.doubt();
+    return own != null ? own : shelf.doubt();
   }
 
   private Pool pool(Principal identity) {
@@ -293,6 +328,7 @@ public final class PooledWrites {
             pool.open(replicaStatus.get())
                 .forEach((source, ids) -> text.append(line(identity, source, ids))));
     try {
+      shelf.save(); // It has whatever has left the text.
       file.write(text.isEmpty() ? "" : text + NAMES_TOKENS);
       saved.complete(null);
     } catch (DiskFullException _) {
@@ -300,7 +336,7 @@ public final class PooledWrites {
     }
   }
 
-  private static String line(Principal identity, String source, Set<TxId> ids) {
+  static String line(Principal identity, String source, Set<TxId> ids) {
     return String.join(
             " ", identity.name(), identity.role().name(), source, Joiner.on(' ').join(ids))
         + "\n";

@@ -283,7 +283,54 @@ class PooledWritesTest {
   }
 
   @Test
+  void abandonedTokensKeepTheirNoticesAndKeepNoNewOneFromBeingToldPending() {
+    for (int i = 1; i < PooledWrites.MOST_SOURCES; i++) {
+      write(withToken("t" + i), "1." + (10 + i));
+    }
+    assertThat(withToken("late").mayAnswerPending()).as("while all are Pending").isFalse();
+    rollBack();
+
+    assertThat(withToken("late").mayAnswerPending()).as("once they are Invalid").isTrue();
+    write(withToken("t1"), "2.15");
+    assertThat(read(withToken("t1"))).isEqualTo("ROLLED_BACK 1.11");
+    restart();
+
+    assertThat(read(withToken("late"))).isEqualTo("ok");
+    for (int i = 1; i < PooledWrites.MOST_SOURCES; i++) {
+      assertThat(read(withToken("t" + i))).isEqualTo("ROLLED_BACK 1." + (10 + i));
+      assertThat(readHavingNoticed("t" + i, "1." + (10 + i))).isEqualTo("ok");
+    }
+    restart();
+    assertThat(read(withToken("t2"))).isEqualTo("ok");
+  }
+
+  @Test
+  void damageToTheShelvedNoticesIsToldLikeDamageToThePendingWrites() {
+    abandonTokens(PooledWrites.MOST_SOURCES);
+    write("1.8");
+    damage("notices-0");
+    damage("notices-1");
+    restart();
+
+    assertThat(read(withToken("writer"))).startsWith("ROLLED_BACK 0.");
+  }
+
+  /** Each of so many programs of another identity leaves an Invalid write behind. */
+  private void abandonTokens(int count) {
+    ReplicaStatus before = replicaStatus;
+    rollBack();
+    var other = new Principal("other", Role.MEMBER);
+    for (int i = 0; i < count; i++) {
+      PendingWrites request = pooled.ofToken(new PooledWrites.Connection(), other, "t" + i);
+      assertThat(request.mayAnswerPending()).isTrue();
+      request.add(TxId.parse("1.12"));
+    }
+    replicaStatus = before;
+  }
+
+  @Test
   void beyondTheBoundNoTokenIsForgottenAndNoNewOneIsToldPending() {
+    abandonTokens(ShelvedNotices.MOST_TOKENS + PooledWrites.MOST_SOURCES - 1);
     for (int i = 1; i < PooledWrites.MOST_SOURCES; i++) {
       assertThat(withToken("t" + i).mayAnswerPending()).isTrue();
       write(withToken("t" + i), "1." + (10 + i));
