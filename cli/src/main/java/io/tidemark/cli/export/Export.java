@@ -17,6 +17,7 @@ import io.tidemark.cli.export.TableReader.Place;
 import io.tidemark.client.Snapshot;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.server.provenance.RowChain;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -94,16 +95,23 @@ final class Export {
       }
       Map<String, Integer> twins =
           TableFile.twinsAmong(tables.stream().map(TableInfo::name).toList());
+      int count = 0;
       for (TableInfo table : tables) {
         TableFile file = saved.get(table.name());
         Place place =
             before != null && file != null && file.equals(before.files().getLast())
                 ? before.place()
                 : null;
-        done.add(writeTable(client, snapshot, table, twins.get(table.name()), file, place));
+        TableFile written =
+            writeTable(client, snapshot, table, twins.get(table.name()), file, place);
+        if (written.rows() > 0 || RowChain.isExportedIfEmpty(table.name())) {
+          done.add(written);
+        } else {
+          Files.delete(folder.resolve(TableFile.nameOf(table.name(), written.twin())));
+        }
         report.accept(
             "%s: %,d rows (table %d of %d)"
-                .formatted(table.name(), done.getLast().rows(), done.size(), tables.size()));
+                .formatted(table.name(), written.rows(), ++count, tables.size()));
       }
       var manifest = new Manifest(Manifest.FORMAT, scope, done);
       sign(client, snapshot, manifest);

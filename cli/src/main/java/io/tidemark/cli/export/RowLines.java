@@ -56,7 +56,7 @@ final class RowLines {
         if (row == null || !lineOf(file.table(), row).equals(line)) {
           throw new IOException("line %d of %s is not what its row gives".formatted(rows, name));
         }
-        chain = chain.withRow(row);
+        chain = chain.withRow(file.table(), row);
       }
     }
     if (rows != file.rows()) {

@@ -232,7 +232,7 @@ final class ExportWalk {
   }
 
   private void add(Stream<Row> rows) {
-    rows.forEachOrdered(row -> chain = chain.withRow(row));
+    rows.forEachOrdered(row -> chain = chain.withRow(place.table, row));
   }
 
   private CompletableFuture<?> moveTo(Place next) {
