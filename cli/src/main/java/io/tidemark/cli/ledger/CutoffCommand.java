@@ -45,7 +45,7 @@ final class CutoffCommand extends ClientCommand {
       throw new IllegalArgumentException("give a time with --until, and none with --lift");
     }
     if (at != null || lift) {
-      var _ = client().write(Write.call(Ledger.CUTOFF, new Cutoff(millis(at), millis(until))));
+      commit(Write.call(Ledger.CUTOFF, new Cutoff(millis(at), millis(until))));
     }
     Rules rules = client().query(Ledger.RULES, Map.of(), View.LINEARIZABLE).result(Rules.class);
     Cutoff cutoff = Objects.requireNonNullElse(rules.cutoff(), Cutoff.NONE);

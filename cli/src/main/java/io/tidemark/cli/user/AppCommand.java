@@ -167,7 +167,7 @@ public final class AppCommand {
     @Override
     protected Exit run() throws IOException, InterruptedException {
       var removal = Write.call(Activation.REMOVE, new Activation.OfApplication(name));
-      TxId asked = client().write(removal).id();
+      TxId asked = commit(removal);
       Optional<ApplicationStatus> after = statusAfter(asked);
       while (after.isEmpty()) {
         Thread.sleep(POLL);
@@ -191,8 +191,7 @@ public final class AppCommand {
   /** A verb that ends by making a version the active one. */
   abstract static class Activating extends ClientCommand {
     final void activate(String version) throws IOException, InterruptedException {
-      TxId asked =
-          client().write(Write.call(Activation.PROCEDURE, new Activation.Wanted(version))).id();
+      TxId asked = commit(Write.call(Activation.PROCEDURE, new Activation.Wanted(version)));
       List<String> names = holders(version);
       while (!isActive(version, names, asked)) {
         Thread.sleep(POLL);

@@ -2,6 +2,7 @@ package io.tidemark.cli.user;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.UnreportedActs;
@@ -17,6 +18,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.client.KeptHeads;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
+import io.tidemark.client.Write;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.provenance.SignatureRecord;
@@ -60,6 +62,7 @@ public abstract class ClientCommand implements Callable<Integer> {
 
   private @Nullable TidemarkClient client;
   private @Nullable CommandHeads heads;
+  private @Nullable TxId committed;
 
   private record Failure(
       ErrorCode error, String message, @Nullable TxId version, @Nullable String requestId) {}
@@ -113,6 +116,14 @@ public abstract class ClientCommand implements Callable<Integer> {
       heads = file == null ? null : new CommandHeads(file, client, this::warn);
     }
     return client;
+  }
+
+  /** Commits a write that the verb then follows up, so that no later error can hide its effect. */
+  @CanIgnoreReturnValue
+  protected final TxId commit(Write write) throws IOException {
+    TxId id = client().write(write).id();
+    committed = id;
+    return id;
   }
 
   /** The name in the certificate with which the verb connects. */
@@ -350,6 +361,13 @@ public abstract class ClientCommand implements Callable<Integer> {
           () -> "");
     } else {
       remark(error);
+    }
+    // A bad request is the cluster's verdict on what the write asked for.
+    if (committed != null && error.code() != ErrorCode.BAD_REQUEST) {
+      remark(
+          "tidemark: the change is Committed as %s, but the rest of the command failed"
+              .formatted(committed));
+      return Exit.INCOMPLETE;
     }
     return switch (error.code()) {
       case UNKNOWN -> Exit.UNKNOWN;

@@ -53,7 +53,7 @@ public final class TableCommand {
     @Override
     protected Exit run() throws IOException, InterruptedException {
       var of = new Activation.OfTable(table);
-      TxId closed = client().write(Write.call(Activation.DROP, of)).id();
+      TxId closed = commit(Write.call(Activation.DROP, of));
       remark(
           "%s is closed from %s on. Its rows are deleted even if you stop waiting"
               .formatted(table, closed));
