@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -188,11 +189,15 @@ final class AccountSheet {
       return;
     }
     String text = String.join(header.format().getDelimiterString(), row.values());
-    for (String later : text.lines().skip(1).toList()) {
-      if (header.looksLikeAccount(later)) {
+    List<String> lines = text.lines().toList();
+    boolean hasOne = header.looksLikeAccount(lines.getFirst());
+    for (String later : lines.subList(1, lines.size())) {
+      Optional<String> account = header.accountOn(later);
+      if (account.isPresent() && (hasOne || !account.get().equals(header.accountName(row)))) {
         throw new IllegalArgumentException(
             "a quotation mark takes another account's line into this row; remove or close it");
       }
+      hasOne |= account.isPresent();
     }
   }
 

@@ -138,9 +138,20 @@ class AccountSheetTest {
         List.of(
             "account,currency,balance,details\na/1,EUR,5,\"\na/2,EUR,6,\"\n",
             "account,currency,balance,details\na/1,EUR,5,\"\na/2,,6,\"\n",
+            "details,account,currency,balance\n\",a/1,EUR,5\n\",a/2,EUR,6\n",
+            "details,account,currency,balance\n\",a/1,EUR,5\n\",a/1,EUR,6\n",
+            "details,account,currency,balance\n\"x\ny,a/1,EUR,5\n\",a/2,EUR,6\n",
             "account,details,currency,balance\na/1,\",EUR,5\na/2,\",EUR,6\n")) {
       assertThat(read(text, UTF_8).get(2L)).asString().contains("quotation mark");
     }
+  }
+
+  @Test
+  void aFirstCellOfTwoLinesSwallowsNothing() throws IOException {
+    String text = "details,account,currency,balance\n\"Alice\n1 High Street\",a/1,EUR,12.50\n";
+
+    assertThat(read(text, UTF_8).values())
+        .containsExactly(new Open.NewAccount("a/1", "EUR", 1250, "Alice\n1 High Street"));
   }
 
   @Test
