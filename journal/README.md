@@ -27,6 +27,7 @@ independent testers are given.
 | [Our own consensus core](own-consensus-core.md) | Raft without a library, because leases and rejoining need its insides |
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
 | [Planned reboots](planned-reboots.md) | A voter that is stopped during an outage names the peers that can confirm its next start |
+| [Needed waits](needed-waits.md) | Each wait of sound nodes has a twin history in which going on breaks a guarantee |
 | [The log decides who counts](members-in-the-log.md) | Members are a log entry with generations, and what that does to the roll call |
 | [Moving the work](moving-the-work.md) | An operator's preference steers hand-overs, and a failover is made of steps that already exist |
 | [Lost disks](lost-disks.md) | A cluster whose disks are mostly lost waits, and is founded only once |

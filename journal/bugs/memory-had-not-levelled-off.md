@@ -23,6 +23,9 @@ Memory was flat from minute 30, but for one step after those elections. Open fil
 `Reclaimer` joins those only beyond 1,000, which the run did not reach, so that bound was read and not seen. Each node also gained 13 to 27 threads from the elections on, which I did not trace.
 The rate was a fiftieth of the brief's, and the later changes to the engine were not in this build.
 
+**Open files are bounded.** I made 1,100 flushes of one large value each, with rising and with scattered keys. Both times the engine joined the files to under 1,000, so the rise was the way to that bound and no leak. The manual now states the bound.
+Memory under heavy load for hours was never measured and never seen to pass its limit, so it is listed with what was [never run](../../docs/performance.md#never-run), and no longer as a bug.
+
 **Fix.** None. [Two queues](queues-without-a-bound.md) got a bound, but neither grows in a steady run.
 
-**Test.** None. `bench aging` reports `rss_ratio` over an hour.
+**Test.** `OpenFilesTest`. `bench aging` reports `rss_ratio` over an hour.
