@@ -9,7 +9,7 @@ Kind: crash or hang. State: partly fixed; the rest is a [known issue](../../docs
 **Cause.** RocksDB's close did not return. If an atomic flush fails at the sync of its folder, RocksDB leaves its write buffers marked as being flushed. To resume after a full disk it flushes again, and that flush waits for the first one for ever.
 I found that by failing each of the folder's syncs in turn. The failed write of the `MANIFEST`, which the tester's case began with, plays no part.
 
-**Fix.** A node no longer lets RocksDB resume once its writes have stopped (`NoResumption`). It opens its storage again when there is room, as it always did after an exhausted quota.
+**Fix.** A node no longer lets RocksDB resume once its writes have stopped (`NodeListener`). It opens its storage again when there is room, as it always did after an exhausted quota.
 Besides, the engine waits only 30 s for a close, and then throws an `Error`, at which a node exits with code 70.
 
 **Failed tries.** Cancelling the background work before the close does not wake the waiting flush. The process cannot open the files again while RocksDB holds their lock.

@@ -2,8 +2,7 @@ package io.tidemark.server.node;
 
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.thread.Priorities;
-import io.tidemark.store.engine.rocks.db.NoResumption;
-import io.tidemark.store.engine.rocks.db.Preloader;
+import io.tidemark.store.engine.rocks.db.NodeListener;
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,8 +41,7 @@ public final class NodeMain {
     var hook = new Thread(() -> stop(started.get()), "stop-node");
     Runtime.getRuntime().addShutdownHook(hook);
     try {
-      Preloader.enable();
-      NoResumption.enable();
+      NodeListener.enable();
       Node node = Node.start(configFile);
       started.set(node);
       return node;

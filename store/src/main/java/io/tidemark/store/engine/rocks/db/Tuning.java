@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
-import org.rocksdb.AbstractEventListener;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -52,8 +51,7 @@ public final class Tuning implements AutoCloseable {
   private final long blobCacheBytes;
   private final Cache blockCache;
   private final SstFileManager deletes = own(pacedDeletes());
-  private final Preloader preloader = own(new Preloader());
-  private final NoResumption noResumption = own(new NoResumption());
+  private final NodeListener listener = own(new NodeListener());
 
   public Tuning(long memoryBytes) {
     writeBufferBytes = writeBufferBytes(memoryBytes);
@@ -140,7 +138,7 @@ public final class Tuning implements AutoCloseable {
     settings.put("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
     return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(settings)))
         .setSstFileManager(deletes)
-        .setListeners(listeners())
+        .setListeners(NodeListener.isEnabled() ? List.of(listener) : List.of())
         .setAllowFAllocate(false)
         .setMaxOpenFiles(openFiles(Platform.openFileLimit()))
         .setCreateIfMissing(true)
@@ -158,17 +156,6 @@ public final class Tuning implements AutoCloseable {
         .setMaxManifestFileSize(16 * MIB)
         .setMaxLogFileSize(8 * MIB)
         .setKeepLogFileNum(3);
-  }
-
-  private List<AbstractEventListener> listeners() {
-    List<AbstractEventListener> listeners = new ArrayList<>();
-    if (Preloader.isEnabled()) {
-      listeners.add(preloader);
-    }
-    if (NoResumption.isEnabled()) {
-      listeners.add(noResumption);
-    }
-    return listeners;
   }
 
   /** A file is then opened only when a read needs it. Every block is still checked. */
