@@ -30,6 +30,7 @@ A transaction does not know its own ID, but a row has the version of the transac
 | `begun/TABLE/NUMBER` | The rows so far were plain, or were those of another application, which it names, or have been dropped |
 | `left/TABLE` | Which version was the last to declare it |
 | `silenced/TABLE/NUMBER` | Which version made events of it, when the next made none |
+| `unmarked/APPLICATION` | When a release that writes no marks last changed the application. If the deployment has a later version than this mark, that version is the moment |
 | `checked/APPLICATION` | That version's indexes have been held against its rows |
 
 Within one application's time, its newest rule still decides who reads a row, and grants go by the newest state. Narrowing a rule must hide old rows too.

@@ -17,7 +17,7 @@ A manifest that lacks a field is passed over, and one that differs from the stat
 
 **What the fix broke.** A second tester found two things within minutes. All 16 stored versions stayed loaded, so the eighth deployment of a jar of 40 MiB filled a heap of 768 MiB.
 Only the versions in use and the last two now stay loaded. A node with 341 MiB that caught up on 16 deployments still ran out, so the entries left the heap. My first try at that wrapped a direct buffer in a `ByteString`, which copies it back.
-That node still ran out once, on the thread that drains the window, and ran at its next start. On 0.3.0 it did not. That is not traced, and is a known issue. And my URLs resolved an absolute path wrongly, hashed differently from the JDK's, and named the base entry of a multi-release jar.
+That node still ran out once, on the thread that drains the window, and ran at its next start. On 0.3.0 it did not. That had [a cause of its own](catch-up-on-jars-fills-the-heap.md). And my URLs resolved an absolute path wrongly, hashed differently from the JDK's, and named the base entry of a multi-release jar.
 `JarLibraryTest` and `ApplicationLoaderTest` have a case for each.
 
 **Tests.** `ApplicationLoaderTest.noLaterDamageToAJarReachesAClassOrAResourceThatIsNotInUseYet` and `JarLibraryTest.aVersionWhoseManifestHasAWrongBitIsTakenFromTheStateAgain`, both seen to fail without the fix.

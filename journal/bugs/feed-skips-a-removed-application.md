@@ -17,6 +17,13 @@ An activation [marks](../tenures.md) each type of event that it ends. The last v
 
 **A wrong guess.** An error was first rejected, since it seemed to stop every bank for good. But it need only stop those who are owed a row, and a version can end a type on purpose by giving it no audience.
 
-**Test.** `OldRowsIT.anEventIsNotSkippedWhileItsTypeIsLeftOut`, `aFeedOfAllTablesStopsBeforeARowThatIsLeftOut` and `whatIsLeftOutStopsNobodyWhoCouldNotHaveSeenIt`, and `UpgradesTest.anEmptyTableThatAnEarlierReleaseGaveUpIsNotTakenForAnotherApplications`.
+**Types that 0.3.0 left out.** That release wrote no mark, but it kept the jars: the last 16 in the state, and every one that a node has run in its folder. For a reader that is behind 0.3.0's last change of the application, `UnmarkedEvents` loads each of them once and asks which tables made events.
+Each change by this release also writes a mark with the same version, so a deployment by a leader of 0.3.0 in the middle of an upgrade shows too.
+Nothing says when each jar was active, so a reader can be stopped at a row from after the type had ended.
 
-**Cost.** A reader that is behind when a table or a type is given up for good needs a decision. Release 0.3.0 did not record which types it left out, so readers must catch up with such a deployment before the upgrade.
+**What is left.** If the jar is gone from the state and from the node, that state cannot be told from one whose table never made events. The only safe answer would be to stop at every row of every table without events, which ends all reading of 0.3.0's events.
+Having the leader write the marks once was weighed and not built: it leaves streams open to the bug until a new leader has done so.
+
+**Test.** `UpgradesTest.aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing`, which was a known issue, and `andAlsoOnceItsJarIsGone`, which is one. `OldRowsIT.anEventIsNotSkippedWhileItsTypeIsLeftOut`, `aFeedOfAllTablesStopsBeforeARowThatIsLeftOut` and `whatIsLeftOutStopsNobodyWhoCouldNotHaveSeenIt`, and `UpgradesTest.anEmptyTableThatAnEarlierReleaseGaveUpIsNotTakenForAnotherApplications`.
+
+**Cost.** A reader that is behind when a table or a type is given up for good needs a decision. A node's first stream from before the last deployment under 0.3.0 waits while the old jars are loaded.

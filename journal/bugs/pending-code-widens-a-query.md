@@ -1,6 +1,6 @@
 # A query's new code answered members while its activation was only Pending
 
-Kind: security. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
+Kind: security. State: fixed.
 
 **Found by** an independent tester (a model), by reading. I showed it in a test, and not on real nodes.
 
@@ -8,10 +8,12 @@ Kind: security. State: partly fixed; the rest is a [known issue](../../docs/know
 
 **Cause.** [The earlier fix](pending-query-answers-members.md) covered only a query that the committed version lacks. Any other was refused only if its old code threw `FORBIDDEN`.
 
-**Fix.** One rule replaces that case: a member's query beyond the watermark gets `UNAVAILABLE` unless its application has the same version in both states.
+**Fix.** One rule replaces that case, at the one place where a run finds a procedure. A member gets `UNAVAILABLE` unless the procedure's application has the same version at the watermark.
 
-**Left.** A call that asks for its Pending answer runs the newest code, as every transaction must, and gets that code's result. Only its look-ups in `tx.rights()` are held to the watermark.
+**A first fix was too narrow.** It stood in front of queries alone. A call that asked for its Pending answer still got the new code's result, and so did a query or call of another application that called the new code.
 
-**Test.** `ReadsTest.norDoesTheNewCodeOfAnOldQuery`, seen to fail without the fix. `aQueryThatFindsNothingAtTheWatermarkStillAnswers` had used a change of code to stand for a Pending row, and now has such a row.
+**Not taken.** Holding back only the Pending answer. A procedure's error goes out at once, whatever the caller waits for, and its message can show as much as a result. Running the old code is not possible, since the indexes at the head are the new version's.
 
-**Cost.** Members' current queries of an application are refused, and can be retried, for the round trip in which its activation commits.
+**Test.** `ReadsTest.norDoesTheNewCodeOfAnOldQuery`, seen to fail without the fix, `norDoesNewCodeThatAnotherApplicationsQueryCalls`, and `UpgradesTest.aMembersCallGetsNoResultOfCodeThatIsOnlyPending`. `aQueryThatFindsNothingAtTheWatermarkStillAnswers` had used a change of code to stand for a Pending row, and now has such a row.
+
+**Cost.** Members' calls and current queries of an application are refused, and can be retried, for the round trip in which its activation commits.

@@ -8,7 +8,14 @@ Kind: promise. State: fixed.
 
 **Cause.** Only transactions from before the record's tree were searched for such rows.
 
-**Fix.** Any transaction that appended nothing is searched for, in the record tables that were declared anew after it. So a decline in the ledger still costs no search.
-One that also appended to another table gets a receipt for those rows alone, since ordinary receipts would otherwise search up to five million rows.
+**Fix.** `TransactionRows` searches the record tables that were declared anew after the transaction, and that have such rows. So a decline in the ledger costs no search.
+Rows that were appended keep their own proofs, and only those that were put are restated.
 
-**Test.** `ApplicationUpgradeIT.aRowThatWasPutBeforeItsTableBecameARecordIsRestated`.
+**A first fix was too narrow.** It searched only for a transaction that had appended nothing, so one that did both got a receipt with half of its rows, and no error.
+The fear was that every older receipt, of any application, would search up to five million rows. The transaction's own entry now answers that first: if the log or the archive has it, and it wrote nothing in that table, there is no search.
+
+**Not taken.** Reading the rows themselves from the log. The search is needed anyway once the log is trimmed, and two sources could number a receipt's pages differently.
+
+**Cost.** In a cluster with such a table, a receipt from before that table's last declaration reads one entry of the log or the archive. If neither has it, it searches, and needs `under` above five million rows.
+
+**Test.** `ApplicationUpgradeIT.aRowThatWasPutBeforeItsTableBecameARecordIsRestated` and `andAlsoIfItsTransactionAppendedAnother`, which was a known issue, and `CommittedRowsTest`.

@@ -269,6 +269,11 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
     return window.settings().since();
   }
 
+  /** False if every setting here is Committed, and so is every version of an application. */
+  public boolean mayHavePendingSettings() {
+    return settingsSince() > latest.get().committed().seqno();
+  }
+
   /** Like {@link #read}, from memory, for a key that {@link SettingsCache#covers}. */
   public @Nullable Versioned readSetting(StoredKey key) {
     return readSetting(key, this);

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,8 @@ public final class TablePast {
   public record Former(
       String table, String application, Supplier<Optional<Application>> code, long throughSeqno) {}
 
+  private record Unmarked(long throughSeqno, Supplier<List<Former>> silenced) {}
+
   /** Stands for an {@link Holder#UNKNOWN} holder. No application has this name. */
   public static final String SOME_APPLICATION = "/";
 
@@ -63,6 +66,7 @@ public final class TablePast {
 
   private final Map<String, Former> left = new TreeMap<>();
   private final List<Former> silenced = new ArrayList<>();
+  private final Map<String, Unmarked> unmarked = new HashMap<>();
   private final Set<String> beingDropped = new HashSet<>();
 
   TablePast() {}
@@ -81,6 +85,11 @@ public final class TablePast {
   /** The next version made no events of the table. */
   public void silenced(Former former) {
     silenced.add(former);
+  }
+
+  /** Up to here the application's changes left no marks, and may have ended these events. */
+  public void unmarked(String application, long throughSeqno, Supplier<List<Former>> ended) {
+    unmarked.put(application, new Unmarked(throughSeqno, ended));
   }
 
   public void dropping(String table) {
@@ -104,9 +113,20 @@ public final class TablePast {
     return beingDropped.contains(table) || (earlier != null && earlier.lastKey() >= seqno);
   }
 
-  /** Each time that a version of the application has left out a type of event. */
-  public List<Former> silencedBy(String application) {
-    return silenced.stream().filter(each -> each.application().equals(application)).toList();
+  /**
+   * Each time, from a sequence number on, that a version of the application may have left out a
+   * type of event. It may load the code of earlier versions.
+   */
+  public List<Former> silencedBy(String application, long fromSeqno) {
+    return Stream.concat(
+            silenced.stream()
+                .filter(
+                    each ->
+                        each.application().equals(application) && fromSeqno <= each.throughSeqno()),
+            Stream.ofNullable(unmarked.get(application))
+                .filter(early -> fromSeqno <= early.throughSeqno())
+                .flatMap(early -> early.silenced().get().stream()))
+        .toList();
   }
 
   /** The version that last gave the table up, whether or not another has declared it since. */

@@ -202,6 +202,11 @@ public final class ReadRights implements Reader, AutoCloseable {
   public Reader agreed() {
     return new Rights() {
       @Override
+      public boolean hasCommittedCode(String procedure, Catalog ofRun) {
+        return uncommitted == null || ofRun.hasSameCode(procedure, catalog().latest());
+      }
+
+      @Override
       protected <T> T agreed(Function<Reader, T> lookUp) {
         T found = lookUp.apply(ReadRights.this);
         if (uncommitted != null

@@ -81,7 +81,7 @@ final class ChangePages implements FeedPages<FeedPage> {
   }
 
   @Override
-  public Selection selection(ReadRights access) {
+  public Selection selection(ReadRights access, FeedPosition after) {
     return selection;
   }
 

@@ -47,9 +47,9 @@ final class EventPages implements FeedPages<EventPage> {
   }
 
   @Override
-  public Selection selection(ReadRights access) {
+  public Selection selection(ReadRights access, FeedPosition after) {
     Set<String> tables = tablesWithEvents(access);
-    leftOut = findLeftOut(access.catalog().latest().past(), tables);
+    leftOut = findLeftOut(access.catalog().latest().past(), tables, after);
     return Selection.rowsOf(
         Sets.union(tables, leftOut.stream().map(LeftOut::table).collect(toSet())));
   }
@@ -113,9 +113,10 @@ final class EventPages implements FeedPages<EventPage> {
   }
 
   /** The rows that may have made events of this application, and make none now. */
-  private List<LeftOut> findLeftOut(TablePast past, Set<String> tablesWithEvents) {
+  private List<LeftOut> findLeftOut(
+      TablePast past, Set<String> tablesWithEvents, FeedPosition after) {
     List<LeftOut> found = new ArrayList<>();
-    for (TablePast.Former former : past.silencedBy(application)) {
+    for (TablePast.Former former : past.silencedBy(application, after.passedSeqno())) {
       Range<Long> then = Range.atMost(former.throughSeqno());
       for (TablePast.Era era : past.eras(former.table(), application)) {
         // The era in which a type ended was this application's, even if it has been dropped since.

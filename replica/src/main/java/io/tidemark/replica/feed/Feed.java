@@ -107,7 +107,7 @@ public final class Feed<P extends Message> {
     requireServing();
     try (var access = ReadRights.toCommitted(caller, sources)) {
       pages.requireKnown(access);
-      var _ = followCatalog(access);
+      var _ = followCatalog(access, after);
     }
     return after;
   }
@@ -168,7 +168,7 @@ public final class Feed<P extends Message> {
   /** The rights are taken after the spans were read, so that they are never older than those. */
   private FeedPosition gather(FeedPosition after, FeedLog.Found found) {
     try (var access = ReadRights.toCommitted(caller, sources)) {
-      if (followCatalog(access)) {
+      if (followCatalog(access, after)) {
         return after; // The spans lack a table that is now needed, and are read again.
       }
       if (found.origin() != FeedLog.Origin.TAIL) {
@@ -188,10 +188,10 @@ public final class Feed<P extends Message> {
   }
 
   /** Takes up a new version of an application, and says whether that changed the selection. */
-  private boolean followCatalog(ReadRights access) {
+  private boolean followCatalog(ReadRights access, FeedPosition after) {
     Selection before = selection;
     if (!access.catalog().latest().equals(catalog)) {
-      selection = pages.selection(access);
+      selection = pages.selection(access, after);
       catalog = access.catalog().latest();
       viewer.forget();
     }

@@ -22,8 +22,8 @@ interface FeedPages<P extends Message> {
   /** Refuses a feed that names something which does not exist. It is called at the start. */
   void requireKnown(ReadRights access);
 
-  /** What the pages need of the log, which may change with the catalog. */
-  Selection selection(ReadRights access);
+  /** What the pages need of the log after a place, which may change with the catalog. */
+  Selection selection(ReadRights access, FeedPosition after);
 
   /**
    * Adds what the span has after a place, until the page is full. Returns where it stopped. Before

@@ -3,6 +3,8 @@ package io.tidemark.replica.receipt;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
@@ -10,8 +12,10 @@ import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.Batches;
 import io.tidemark.store.data.AppendedSlice;
 import io.tidemark.store.data.Horizon;
+import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.AppendFinder;
+import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.engine.AppendedRows;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
@@ -57,6 +61,30 @@ public final class CommittedRows implements RowSource {
               "the rows that this needs are retired, and the archive has given them up")
           : notOnDisk().withCause(e);
     }
+  }
+
+  /** False only if the log still has the transaction, and shows no write of it in the space. */
+  boolean mayHaveWritten(TxId id, Space space) {
+    try {
+      return log.read(id.seqno() - 1, LOG_BYTES_PER_TRANSACTION).stream()
+          .filter(entry -> entry.term() == id.term())
+          .noneMatch(entry -> showsNoWrite(entry, id.seqno(), space));
+    } catch (TrimmedException | DamagedLogException | TidemarkException outOfReach) {
+      return true;
+    }
+  }
+
+  private static boolean showsNoWrite(LogEntry entry, long seqno, Space space) {
+    for (var batch = new BatchReader().openCold(Batches.of(entry)); batch.nextTransaction(); ) {
+      boolean wrote = false;
+      while (batch.nextWriteIn(space.family())) {
+        wrote |= space.contains(batch.copyKey());
+      }
+      if (batch.seqno() == seqno) {
+        return !wrote;
+      }
+    }
+    return false;
   }
 
   private AppendedRows fromLog(long after, long through) {

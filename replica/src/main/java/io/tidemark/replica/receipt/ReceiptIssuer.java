@@ -2,10 +2,7 @@ package io.tidemark.replica.receipt;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.KeyRange;
-import io.tidemark.api.Order;
 import io.tidemark.api.Principal;
-import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HeadNote;
@@ -18,19 +15,16 @@ import io.tidemark.log.LogReader;
 import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadSources;
-import io.tidemark.store.Declaration;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.AppendedRows.Appended;
-import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.tree.RowSource;
 import io.tidemark.store.tree.TreeReader;
 import io.tidemark.store.tree.TreeView;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
-import io.tidemark.store.window.Span;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NamedSigners;
 import io.tidemark.wire.v1.NotariseRequest;
@@ -45,7 +39,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Answers the requests for receipts, policies and notaries' heads. Any thread may call it.
@@ -55,9 +48,6 @@ import java.util.stream.Stream;
  */
 public final class ReceiptIssuer {
   private static final int PAGE_HAND_OVERS = 256;
-
-  /** A search among the rows of release 0.1.0 reads no more than this. */
-  private static final int MOST_FROZEN_ROWS = 5_000_000;
 
   private final ReceiptKeeper keeper;
   private final ReadSources sources;
@@ -71,8 +61,8 @@ public final class ReceiptIssuer {
     record Ready(ReceiptReply reply) implements Answer {}
 
     /**
-     * The rows are older than the tree, so a new transaction states them again. Give its ID to
-     * {@link #restated}, with this reply, which has no proofs yet.
+     * Some rows are not in the tree, so a new transaction states them again. Give its ID to {@link
+     * #restated}, with this reply, which has the proofs of the others.
      */
     record Restating(CompletableFuture<TxId> restatement, ReceiptReply reply) implements Answer {}
   }
@@ -126,21 +116,12 @@ public final class ReceiptIssuer {
       CertifiedCaller caller, ReceiptRequest request, Basis basis, LogReader log) {
     TxId id = Wire.txId(request.getTxid());
     boolean isOlderThanTree = id.seqno() <= basis.tree.beginning().afterSeqno();
-    RowSource source = rows(log);
+    CommittedRows source = rows(log);
     try (ReadRights rights = ReadRights.toCommitted(caller, sources)) {
-      List<Appended> rows = new ArrayList<>();
       Bytes under = Wire.bytes(request.getUnder());
-      if (isOlderThanTree) {
-        addOldRows(id, under, source, rights, rows);
-      } else {
-        source.forEach(id.seqno() - 1, id.seqno(), rows::add);
-      }
-      boolean needsRestating = isOlderThanTree || rows.isEmpty();
-      if (!isOlderThanTree && rows.isEmpty()) {
-        recordTables(rights)
-            .filter(table -> isDeclaredAfter(id, table, rights.committed()))
-            .forEach(table -> addFrozenRows(id, table, under, rights.committed(), rows));
-      }
+      List<Appended> rows =
+          new TransactionRows(id, source, rights.catalog(), rights.committed())
+              .find(isOlderThanTree, under);
       Predicate<Appended> mayRead = row -> mayRead(rights, row);
       if (rows.stream().noneMatch(mayRead)) {
         throw TidemarkException.about(
@@ -152,9 +133,14 @@ public final class ReceiptIssuer {
           ReceiptPage.of(rows, request.getFrom(), mayRead, row -> row.stored().bytes().length());
       ReceiptReply.Builder reply = ReceiptReply.newBuilder().setTxid(request.getTxid());
       page.next().ifPresent(reply::setNext);
-      return needsRestating && !page.rows().isEmpty()
-          ? new Answer.Restating(restate(caller.principal(), page.rows()), reply.build())
-          : new Answer.Ready(prove(page.rows(), request, basis, source, reply));
+      Predicate<Appended> isInTree =
+          row -> !isOlderThanTree && Space.ofKey(row.key()).family() == Family.RECORD;
+      List<Appended> unsigned = page.rows().stream().filter(isInTree.negate()).toList();
+      ReceiptReply proved =
+          prove(page.rows().stream().filter(isInTree).toList(), request, basis, source, reply);
+      return unsigned.isEmpty()
+          ? new Answer.Ready(proved)
+          : new Answer.Restating(restate(caller.principal(), unsigned), proved);
     }
   }
 
@@ -231,7 +217,7 @@ public final class ReceiptIssuer {
         .build();
   }
 
-  private RowSource rows(LogReader log) {
+  private CommittedRows rows(LogReader log) {
     return new CommittedRows(engine, log, sources.replica().replicaStatus().terms());
   }
 
@@ -263,54 +249,5 @@ public final class ReceiptIssuer {
   private static boolean mayRead(ReadRights rights, Appended row) {
     Table table = rights.catalog().table(Space.ofKey(row.key()).name());
     return rights.allows(table.readRule(), Space.userKey(row.key()));
-  }
-
-  /** Release 0.2.0 appended rows. Those of 0.1.0 never retire, and their keys have no ID. */
-  private static void addOldRows(
-      TxId id, Bytes under, RowSource source, ReadRights rights, List<Appended> rows) {
-    TidemarkException givenUp = null;
-    try {
-      source.forEach(id.seqno() - 1, id.seqno(), rows::add);
-    } catch (TidemarkException e) {
-      if (e.code() != ErrorCode.TOO_OLD) {
-        throw e;
-      }
-      givenUp = e;
-    }
-    if (rows.isEmpty()) {
-      recordTables(rights)
-          .forEach(table -> addFrozenRows(id, table, under, rights.committed(), rows));
-    }
-    if (rows.isEmpty() && givenUp != null) {
-      throw givenUp;
-    }
-  }
-
-  private static Stream<Table> recordTables(ReadRights rights) {
-    return rights.catalog().tables().stream()
-        .filter(table -> table.layout() == Table.Layout.RECORD);
-  }
-
-  /** Only such a table can have had the layout {@code APPEND} at that ID. */
-  private static boolean isDeclaredAfter(TxId id, Table table, Snapshot state) {
-    Row declaration = state.row(Declaration.TABLE, Bytes.utf8(table.name()));
-    return declaration != null && declaration.version().seqno() > id.seqno();
-  }
-
-  private static void addFrozenRows(
-      TxId id, Table table, Bytes under, Snapshot state, List<Appended> rows) {
-    Span span = Span.of(new Space(Family.APPEND, table.name()), KeyRange.prefix(under));
-    try (Cursor frozen = state.cursor(span, Order.FORWARD)) {
-      for (int read = 0; frozen.next(); read++) {
-        if (read == MOST_FROZEN_ROWS) {
-          throw TidemarkException.badRequest(
-              id
-                  + " may be among the many rows that were put before their table became a record; say in 'under' how its key starts, as with PAYER/PAYEE/");
-        }
-        if (frozen.value().version().equals(id)) {
-          rows.add(new Appended(frozen.key(), frozen.value()));
-        }
-      }
-    }
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.store.Store;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.app.StoredJars;
 import io.tidemark.store.app.StoredVersion;
@@ -47,7 +48,8 @@ public final class JarExchange {
   }
 
   /** Adds to the library each committed version that it lacks, or whose files are damaged. */
-  public void fetch(Reader committed) {
+  public void fetch(Store store) {
+    Reader committed = new LatestCommitted(store);
     long changes = StoredJars.changeCount(committed);
     if (changes != changesRead) {
       stored =

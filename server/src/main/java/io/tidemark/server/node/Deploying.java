@@ -120,16 +120,22 @@ final class Deploying implements AutoCloseable {
       tellPeers();
       var _ = replica.report().thenAccept(this::noteVoters);
     }
-    try (Snapshot committed = store.committedSnapshot()) {
-      jars.fetch(committed);
+    try {
+      jars.fetch(store);
       deployer.check(voters, this::nextJarStep, nowNanos);
-      ApplicationStatuses now = ApplicationStatuses.read(catalogs, committed);
-      now.deployments().forEach((name, after) -> log(name, known.of(name), after));
-      known = now;
+      readStatuses();
     } catch (TidemarkException | EngineException e) {
       LOG.debug("The applications will be checked again: {}", e.getMessage());
     }
     return Deployer.INTERVAL.toNanos();
+  }
+
+  private void readStatuses() {
+    try (Snapshot committed = store.committedSnapshot()) {
+      ApplicationStatuses now = ApplicationStatuses.read(catalogs, committed);
+      now.deployments().forEach((name, after) -> log(name, known.of(name), after));
+      known = now;
+    }
   }
 
   private @Nullable Operation nextJarStep(Snapshot head) {

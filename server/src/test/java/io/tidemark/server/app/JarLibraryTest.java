@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
@@ -16,10 +17,16 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Store;
 import io.tidemark.store.app.StoredVersion;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.batch.BatchWriter;
+import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
 import java.lang.constant.ClassDesc;
+import java.lang.ref.WeakReference;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -29,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
@@ -321,6 +329,40 @@ class JarLibraryTest {
     assertThat(codeOf(running, names.get(0))).isSameAs(loaded.get(0));
     assertThat(codeOf(running, names.get(4))).isSameAs(loaded.get(4));
     assertThat(codeOf(running, names.get(1))).isNotSameAs(loaded.get(1));
+  }
+
+  /** A snapshot keeps the window of its moment on the heap, and a catch-up fills many. */
+  @Test
+  void noSnapshotIsHeldWhileAVersionIsTakenFromTheState() throws IOException {
+    Bytes jar = Bytes.wrap(Files.readAllBytes(shop("")));
+    StoredVersion version = storedShop(jar);
+    var store = new Store(new MemoryEngine(), WindowLimits.defaults());
+    commit(store, "sys.jar-pieces", version.name(), jar);
+    commit(store, "sys.jars", version.name(), Json.write(version));
+    commit(store, "sys.set.applications", "/epoch", Bytes.utf8("1"));
+    var window = new WeakReference<>(store.window().view());
+    LongSupplier clockOfTheCopy =
+        () -> {
+          commit(store, "notes", "later", Bytes.EMPTY);
+          System.gc();
+          assertThat(window.get()).as("the earlier window").isNull();
+          return 0;
+        };
+    JarLibrary library = start();
+
+    new JarExchange(library, clockOfTheCopy).fetch(store);
+
+    assertThat(library.canRun(version)).isTrue();
+    assertThat(store.head().seqno()).isEqualTo(4);
+  }
+
+  private static void commit(Store store, String table, String key, Bytes value) {
+    var batch = new BatchWriter();
+    batch.begin(1, store.head().seqno() + 1, 0);
+    batch.write(Space.of(Table.of(table, Table.Layout.LARGE)).key(Bytes.utf8(key)), value.array());
+    batch.endTransaction();
+    store.apply(batch.seal());
+    store.commit(store.head());
   }
 
   private static Application codeOf(JarLibrary library, String version) {

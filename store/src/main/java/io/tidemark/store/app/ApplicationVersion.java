@@ -29,6 +29,13 @@ public record ApplicationVersion(List<Application> parts, boolean wasBuiltIn) {
     return tables().stream().map(Table::name).toList();
   }
 
+  List<String> tablesWithEvents() {
+    return parts.stream()
+        .flatMap(part -> part.events().stream())
+        .map(type -> type.table().name())
+        .toList();
+  }
+
   List<String> procedureNames() {
     return parts.stream()
         .flatMap(part -> part.procedures().stream())

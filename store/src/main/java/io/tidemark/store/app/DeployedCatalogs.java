@@ -53,6 +53,7 @@ public final class DeployedCatalogs implements Catalogs {
 
   private final Store store;
   private final Library library;
+  private final UnmarkedEvents unmarkedEvents;
   private final List<Application> builtIn;
   private final Catalog builtInCatalog;
   private final Cache<StateKey, State> recent =
@@ -65,6 +66,7 @@ public final class DeployedCatalogs implements Catalogs {
   public DeployedCatalogs(Store store, List<? extends Application> builtIn, Library library) {
     this.store = store;
     this.library = library;
+    this.unmarkedEvents = new UnmarkedEvents(library);
     this.builtIn =
         Stream.<Application>concat(builtIn.stream(), Stream.of(new Activation())).toList();
     this.builtInCatalog = Catalog.of(this.builtIn);
@@ -260,6 +262,7 @@ public final class DeployedCatalogs implements Catalogs {
     declarations.forEach((table, declaration) -> catalog.retire(table, declaration.layout()));
     deployments.forEach((name, deployment) -> closeWhileIndexed(catalog, name, deployment.next()));
     Tenures.addTo(catalog, library, snapshot);
+    deployments.forEach((name, now) -> unmarkedEvents.addTo(catalog.past(), name, now, snapshot));
     return new State(key.epoch(), key.additions(), catalog.build(), deployments, declarations);
   }
 

@@ -94,6 +94,7 @@ public record Deployment(
   }
 
   void store(String application, Transaction tx) {
+    Tenures.noteChange(application, tx);
     tx.put(TABLE, Bytes.utf8(application), Json.write(this));
     beginEpoch(tx);
   }

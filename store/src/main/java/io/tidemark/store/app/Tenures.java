@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
@@ -40,6 +41,9 @@ final class Tenures {
   /** Before a table and a number: the named version made events of it, and the next makes none. */
   private static final String SILENCED = "silenced/";
 
+  /** Before an application's name: when a release that leaves no marks last changed it. */
+  private static final String UNMARKED = "unmarked/";
+
   private record Mark(String application, String version) {}
 
   /** Null for a plain table. */
@@ -60,11 +64,13 @@ final class Tenures {
       List<Application> next,
       StoredTransaction tx) {
     Bytes last = Json.write(new Mark(application, now.active()));
+    List<String> nextWithEvents = new ApplicationVersion(next).tablesWithEvents();
     for (String table : now.tables()) {
       if (next.stream().noneMatch(part -> declares(part, table))) {
         tx.put(TABLE, Bytes.utf8(LEFT + table), last);
       }
-      if ((active == null || makeEvents(active.parts(), table)) && !makeEvents(next, table)) {
+      if ((active == null || active.tablesWithEvents().contains(table))
+          && !nextWithEvents.contains(table)) {
         tx.put(TABLE, numbered(SILENCED, table, tx), last);
       }
     }
@@ -131,6 +137,24 @@ final class Tenures {
     }
   }
 
+  /** Call it before each write of the application's deployment, so that both have one version. */
+  static void noteChange(String application, Transaction tx) {
+    tx.put(TABLE, Bytes.utf8(UNMARKED + application), Json.write(unmarkedThrough(application, tx)));
+  }
+
+  /** The sequence number at which a release before 0.4.0 last changed a deployment, or zero. */
+  static long unmarkedThrough(String application, Reader state) {
+    if (state.get(Deployment.TABLE, Bytes.utf8(application)) == null) {
+      return 0;
+    }
+    TxId changed = rowOf(Deployment.TABLE, application, state).version();
+    return state.scan(TABLE, KeyRange.only(Bytes.utf8(UNMARKED + application)), 1).stream()
+        .filter(mark -> mark.version().equals(changed))
+        .map(mark -> Json.readStored(mark.value(), Long.class))
+        .findAny()
+        .orElse(changed.seqno());
+  }
+
   static void noteChecked(String application, String version, StoredTransaction tx) {
     tx.put(TABLE, Bytes.utf8(CHECKED + application), Json.write(new Mark(application, version)));
   }
@@ -158,26 +182,27 @@ final class Tenures {
       } else if (key.startsWith(LEFT)) {
         Mark mark = Json.readStored(row.value(), Mark.class);
         String table = key.substring(LEFT.length());
-        catalog.past().left(former(table, mark, seqno, library));
+        catalog.past().left(former(table, mark.application(), mark.version(), seqno, library));
         if (TableDrop.of(table, state) != null) {
           catalog.past().dropping(table);
         }
       } else if (key.startsWith(SILENCED)) {
         Mark mark = Json.readStored(row.value(), Mark.class);
         String table = key.substring(SILENCED.length(), key.lastIndexOf('/'));
-        catalog.past().silenced(former(table, mark, seqno, library));
+        catalog.past().silenced(former(table, mark.application(), mark.version(), seqno, library));
       }
     }
   }
 
-  private static TablePast.Former former(String table, Mark mark, long seqno, Library library) {
+  static TablePast.Former former(
+      String table, String application, String version, long seqno, Library library) {
     Supplier<Optional<Application>> code =
         () ->
-            Optional.ofNullable(library.find(mark.application(), mark.version()))
+            Optional.ofNullable(library.find(application, version))
                 .flatMap(
                     found ->
                         found.parts().stream().filter(part -> declares(part, table)).findAny());
-    return new TablePast.Former(table, mark.application(), code, seqno);
+    return new TablePast.Former(table, application, code, seqno);
   }
 
   private static @Nullable Mark find(String key, Reader state) {
@@ -187,12 +212,6 @@ final class Tenures {
 
   private static boolean declares(Application part, String table) {
     return part.tables().stream().anyMatch(each -> each.name().equals(table));
-  }
-
-  private static boolean makeEvents(List<Application> parts, String table) {
-    return parts.stream()
-        .flatMap(part -> part.events().stream())
-        .anyMatch(type -> type.table().name().equals(table));
   }
 
   private static Bytes numbered(String kind, String table, Reader state) {

@@ -9,6 +9,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.Catalog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -24,6 +25,9 @@ public abstract class Rights implements Reader {
     return TidemarkException.unavailable(
         "the rights of %s are being changed; try again".formatted(caller.name()));
   }
+
+  /** Whether the run's catalog has the procedure from a version whose activation is Committed. */
+  public abstract boolean hasCommittedCode(String procedure, Catalog ofRun);
 
   /** Makes the look-up, and throws if the versions differ on it. */
   protected abstract <T> T agreed(Function<Reader, T> lookUp);

@@ -20,11 +20,8 @@ import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.front.admission.FairPool;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.ReplyChannel;
-import io.tidemark.store.Catalog;
-import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
-import io.tidemark.store.rights.Rights;
 import io.tidemark.store.rights.RuleReader;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Result;
@@ -212,10 +209,6 @@ final class Reads {
     if (ahead == 0) {
       return;
     }
-    Catalogs catalogs = access.catalog();
-    if (ahead > 0 && isNewQuery(call.procedure(), catalogs.at(data), catalogs.latest())) {
-      throw Rights.beingChanged(caller);
-    }
     try {
       var _ = sources.preparer().query(access.committed(), access, caller, call);
     } catch (TidemarkException e) {
@@ -224,13 +217,6 @@ final class Reads {
         throw e;
       }
     }
-  }
-
-  /** A query's code decides what it shows, so code that may yet be undone answers no member. */
-  private static boolean isNewQuery(String name, Catalog pending, Catalog committed) {
-    return pending.hasProcedure(name)
-        && pending.procedure(name).isQuery()
-        && !pending.hasSameCode(name, committed);
   }
 
   CompletableFuture<WriteReply> lookUp(ReplyChannel origin, LookUpRequest request) {

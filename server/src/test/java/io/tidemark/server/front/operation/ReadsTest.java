@@ -149,6 +149,20 @@ class ReadsTest {
   }
 
   @Test
+  void norDoesNewCodeThatAnotherApplicationsQueryCalls() {
+    var relay = Procedure.query("relay", None.class, (tx, none) -> tx.call("ask", none));
+    var outer = new App("outer", List.of(), List.of(relay));
+    Procedure<?> discreet = Procedure.query("ask", None.class, (_, _) -> "nothing");
+    var widened =
+        new Upgrade(
+            Catalog.of(List.of(outer, new App("app", List.of(OWN), List.of(discreet)))),
+            Catalog.of(List.of(outer, new App("app", List.of(OWN), List.of(ASK)))));
+
+    assertFails(ErrorCode.UNAVAILABLE, () -> ask(NORTH, "relay", widened, ACTIVATION, BEFORE));
+    assertThat(ask(NORTH, "relay", widened, ACTIVATION, ACTIVATION)).contains("told");
+  }
+
+  @Test
   void aQueryThatFindsNothingAtTheWatermarkStillAnswers() {
     Procedure<?> finds =
         Procedure.query(

@@ -487,7 +487,7 @@ public final class Preparer {
     try {
       switch (operation) {
         case Operation.Call call ->
-            returned = call(context.catalog().procedure(call.procedure()), call, context, kind);
+            returned = call(context.procedure(call.procedure()), call, context, kind);
         case Operation.Commit commit -> ClientTransactions.run(commit, context, snapshot);
         case Operation.ServerWrite write -> ClientTransactions.mutate(write.mutations(), context);
         case Operation.Inline inline -> inline.body().accept(context);

@@ -207,6 +207,18 @@ final class TransactionContext implements StoredTransaction {
     return catalog;
   }
 
+  /** A procedure's code decides what it shows, so code that may yet be undone answers no member. */
+  Procedure<?> procedure(String name) {
+    Procedure<?> procedure = catalog().procedure(name);
+    if (!caller().readsEverything()
+        && rights() instanceof Rights ofClient
+        && !ofClient.hasCommittedCode(name, catalog())) {
+      throw TidemarkException.unavailable(
+          "a new version of procedure %s is being activated; try again".formatted(name));
+    }
+    return procedure;
+  }
+
   @Override
   public StoredReader stored() {
     return readWriteSet;
@@ -539,7 +551,7 @@ final class TransactionContext implements StoredTransaction {
       if (!Objects.equals(application, catalog().ownerOf(name))) {
         callingApplication = application;
       }
-      called = catalog().procedure(name);
+      called = procedure(name);
       onlyReads |= called.isQuery();
       Object result = run(called, arguments);
       requireIntact();
@@ -922,6 +934,12 @@ final class TransactionContext implements StoredTransaction {
 
   /** A client is told its result while that is Pending, so no right that may be undone counts. */
   private final class CommittedRights extends Rights {
+    @Override
+    public boolean hasCommittedCode(String procedure, Catalog ofRun) {
+      return !snapshot.mayHavePendingSettings()
+          || ofRun.hasSameCode(procedure, reads.time(() -> catalogs.at(snapshot.committedPart())));
+    }
+
     @Override
     protected <T> T agreed(Function<Reader, T> lookUp) {
       T found = lookUp.apply(TransactionContext.this);

@@ -359,27 +359,20 @@ class UpgradesTest {
       String name, List<Table> tables, List<Procedure<?>> procedures, List<EventType> events)
       implements Application {}
 
-  /** A stream of events stops only at the types that the catalog knows to be left out. */
-  @Test
-  @KnownIssue(
-      value = "Events of a type that a deployment under 0.3.0 left out are skipped in silence",
-      failsWith = "the types left out with no mark")
-  void aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing() {
+  private String listVersionWithEvents() {
     String telling = "8".repeat(64);
     var events = List.of(EventType.of("written", ROWS, _ -> Map.of()));
+    var procedures = versions.get(bare).parts().getFirst().procedures();
     versions.put(
         telling,
-        new ApplicationVersion(
-            List.of(
-                new Telling(
-                    "app",
-                    List.of(ROWS),
-                    versions.get(bare).parts().getFirst().procedures(),
-                    events))));
+        new ApplicationVersion(List.of(new Telling("app", List.of(ROWS), procedures, events))));
     list(telling);
     assertThat(put(1, 1).outcome).isInstanceOf(Outcome.Applied.class);
-    list(bare);
-    assertThat(catalogs.latest().past().silencedBy("app")).hasSize(1);
+    return telling;
+  }
+
+  /** Leaves the state as release 0.3.0 would have. */
+  private void deleteMarks() {
     var marks = Table.of("sys.tenures", Table.Layout.LARGE);
     leader.execute(
         new Operation.Inline(
@@ -388,31 +381,64 @@ class UpgradesTest {
                 ((StoredTransaction) tx).set(new StoredTable(marks).key(mark.key()), null);
               }
             }));
+  }
+
+  private List<String> silencedFrom(long seqno) {
+    return catalogs.latest().past().silencedBy("app", seqno).stream()
+        .map(TablePast.Former::table)
+        .toList();
+  }
+
+  /** A stream of events stops only at the types that the catalog knows to be left out. */
+  @Test
+  void aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing() {
+    listVersionWithEvents();
+    list(bare);
+    long leftOut = leader.store.head().seqno();
+    assertThat(silencedFrom(0)).containsExactly("rows");
+    deleteMarks();
 
     list(v1);
+    list(changed);
 
-    assertThat(catalogs.latest().past().silencedBy("app"))
-        .as("the types left out with no mark")
-        .anyMatch(former -> former.table().equals("rows"));
+    assertThat(silencedFrom(leftOut - 1)).containsExactly("rows");
+    assertThat(silencedFrom(leftOut + 1)).isEmpty();
   }
 
   @Test
   @KnownIssue(
-      value = "A member's Pending result can come from code whose activation is only Pending",
-      failsWith = "the code that answered")
+      value = "Events that a deployment under 0.3.0 left out are skipped once their jar is gone",
+      failsWith = "the types left out with no trace")
+  void andAlsoOnceItsJarIsGone() {
+    String telling = listVersionWithEvents();
+    list(bare);
+    deleteMarks();
+    versions.remove(telling);
+
+    list(v1);
+
+    assertThat(silencedFrom(0)).as("the types left out with no trace").contains("rows");
+  }
+
+  private Reply callAsMember(String procedure) {
+    var north = new Principal("north", Role.MEMBER);
+    return leader.execute(Request.of(north, Leader.call(procedure, new Put(1, 1))).certified("1"));
+  }
+
+  @Test
   void aMembersCallGetsNoResultOfCodeThatIsOnlyPending() {
     list(v1);
     leader.store.commit(leader.store.head());
-    list(bare);
-    var north = new Principal("north", Role.MEMBER);
+    census = listing(bare);
+    leader.execute(nextStep());
+    assertThat(ranBy(callAsMember("put"))).isEqualTo(v1);
 
-    Reply reply = leader.execute(Request.of(north, Leader.call("put", new Put(1, 1))));
+    settle();
+    assertThat(callAsMember("put").outcome).isInstanceOf(Outcome.Refused.class);
+    assertThat(code(callAsMember("put"))).isEqualTo(ErrorCode.UNAVAILABLE);
 
-    if (reply.outcome instanceof Outcome.Refused) {
-      assertThat(code(reply)).isEqualTo(ErrorCode.UNAVAILABLE);
-    } else {
-      assertThat(ranBy(reply)).as("the code that answered").isEqualTo(v1);
-    }
+    leader.store.commit(leader.store.head());
+    assertThat(ranBy(callAsMember("put"))).isEqualTo(bare);
   }
 
   @Test

@@ -10,7 +10,6 @@ import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.LocalCluster;
 import java.io.IOException;
@@ -100,18 +99,13 @@ class ApplicationUpgradeIT {
 
   @Test
   void aRowThatWasPutBeforeItsTableBecameARecordIsRestated() throws Exception {
-    assertThat(receiptOfANote(Diary.Early.class, Diary.class)).containsExactly("old");
+    assertThat(receiptOfANote(Diary.Early.class, Diary.class)).containsExactly("old, restated");
   }
 
   @Test
-  @KnownIssue(
-      value = "A receipt lacks the rows that were put if their transaction also appended some",
-      failsWith = "the row that was put")
   void andAlsoIfItsTransactionAppendedAnother() throws Exception {
     assertThat(receiptOfANote(Diary.EarlyWithCopies.class, Diary.WithCopies.class))
-        .contains("copy")
-        .as("the row that was put")
-        .contains("old");
+        .containsExactly("copy", "old, restated");
   }
 
   /** Makes a note under one version, and returns the values in its receipt under the next. */
@@ -136,7 +130,7 @@ class ApplicationUpgradeIT {
       shell.eventually("tidemark status --dir c", later.substring(0, 12) + " is active");
 
       return client.receipts().get(noted).verify(policy).rows().stream()
-          .map(row -> row.value().asUtf8())
+          .map(row -> row.value().asUtf8() + (row.restatedAt() == null ? "" : ", restated"))
           .toList();
     }
   }
