@@ -8,6 +8,8 @@ import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.ContextLoader;
 import io.tidemark.store.os.ProcessorWait;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -45,6 +47,7 @@ final class GuardedRun<T extends @Nullable Object> {
                   new SynchronousQueue<>(),
                   Thread.ofPlatform().daemon().name("application").factory()));
 
+  private static final ThreadMXBean USAGE = ManagementFactory.getThreadMXBean();
   private static final long POLL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** What only the running thread can make. */
@@ -58,6 +61,12 @@ final class GuardedRun<T extends @Nullable Object> {
 
   /** The charged time without the node's reads, and without waits that ended within a poll. */
   private long ownNanos;
+
+  /** The time of the polls that ended in a read, by the clock. */
+  private long readingNanos;
+
+  /** What the running thread had used at the last poll that it spent by itself. */
+  private long processorNanos = Long.MAX_VALUE;
 
   GuardedRun(ClassLoader loader, Function<GuardedRun<?>, T> code) {
     result =
@@ -76,10 +85,11 @@ final class GuardedRun<T extends @Nullable Object> {
 
   /** Starts the run and waits for it. Time in which it had no processor is not charged. */
   T await(Duration limit) throws ExecutionException, TimeoutException {
+    ProcessorWait readersWait = ProcessorWait.fromNow();
     THREADS.get().execute(this::run);
     boolean wasInterrupted = false;
     try {
-      for (long chargedNanos = 0; ; ) {
+      while (true) {
         long startNanos = System.nanoTime();
         FutureTask<?> errand = null;
         try {
@@ -96,10 +106,9 @@ final class GuardedRun<T extends @Nullable Object> {
         Begun run = begun;
         if (run != null && !result.isDone()) {
           long sliceNanos = Math.min(System.nanoTime() - startNanos, SLICE_NANOS);
-          chargedNanos += sliceNanos;
-          ownNanos += errand == null ? sliceNanos : 0;
+          charge(run, sliceNanos, errand != null);
           watchHeap(run.brake);
-          if (run.processorWait.exceeds(chargedNanos, limit)) {
+          if (hasUsedUp(limit, run, readersWait)) {
             leave(); // First, as what it returns after an interrupt may be wrong.
             Thread.ofVirtual().start(() -> windDown(run.brake, limit));
             throw new TimeoutException();
@@ -116,10 +125,27 @@ final class GuardedRun<T extends @Nullable Object> {
 
   /** After the wait: what the function itself took, or zero if one pause could explain that. */
   long slowNanos() {
-    Begun run = begun;
-    return run != null && run.processorWait.exceeds(ownNanos, Duration.ofNanos(SLICE_NANOS))
-        ? ownNanos
-        : 0;
+    return ownNanos > SLICE_NANOS ? ownNanos : 0;
+  }
+
+  private void charge(Begun run, long sliceNanos, boolean endedInRead) {
+    if (endedInRead) {
+      readingNanos += sliceNanos;
+      return;
+    }
+    long before = processorNanos;
+    processorNanos = USAGE.getThreadCpuTime(run.brake.threadId());
+    long charged = run.processorWait.chargedForLast(sliceNanos, processorNanos - before);
+    if (errands.isEmpty()) { // Otherwise it may be waiting for this thread.
+      ownNanos += charged;
+    }
+  }
+
+  /** A read needs a processor for each of the two threads. */
+  private boolean hasUsedUp(Duration limit, Begun run, ProcessorWait readersWait) {
+    long leftNanos = limit.toNanos() - ownNanos;
+    return readingNanos > leftNanos
+        && run.processorWait.chargedInTurnWith(readersWait, readingNanos) > leftNanos;
   }
 
   private void watchHeap(Brake brake) {

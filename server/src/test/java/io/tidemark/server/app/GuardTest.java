@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.store.os.Scheduler;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +103,43 @@ class GuardTest {
     }
 
     assertThat(calls).as("calls before the first refusal").isLessThan(20);
+  }
+
+  /** It has the lowest priority, on a processor that another thread keeps busy. */
+  @Test
+  void aFunctionThatOnlyWaitsForAProcessorIsNotSuspended() throws Exception {
+    var guard = new Guard("f", GuardedApplication.TIME_LIMIT, nanos::get);
+    long busyNanos = GuardedApplication.TIME_LIMIT.toNanos() * 3 / 2;
+    try (ExecutorService hog = onFirstProcessor();
+        ExecutorService caller = onFirstProcessor()) {
+      Function<GuardedRun<?>, Boolean> starved =
+          _ -> {
+            Scheduler.yieldBy(19);
+            long endNanos = System.nanoTime() + busyNanos;
+            hog.execute(() -> spinUntil(endNanos));
+            spinUntil(endNanos);
+            return true;
+          };
+
+      assertThat(caller.submit(() -> guard.call(LOADER, starved)).get()).isTrue();
+    }
+
+    assertThat(guard.<String>call(LOADER, _ -> "ran")).isEqualTo("ran");
+  }
+
+  private static void spinUntil(long endNanos) {
+    while (System.nanoTime() < endNanos) {
+      Thread.onSpinWait();
+    }
+  }
+
+  /** The threads that its one thread starts keep to that processor too. */
+  private static ExecutorService onFirstProcessor() throws Exception {
+    ExecutorService thread = Executors.newSingleThreadExecutor();
+    Path id = thread.submit(() -> Path.of("/proc/thread-self").toRealPath().getFileName()).get();
+    String pin = "taskset -pc $(taskset -pc $0 | grep -oP ': \\K\\d+') $0";
+    assertThat(new ProcessBuilder("sh", "-c", pin, id.toString()).start().waitFor()).isZero();
+    return thread;
   }
 
   @Test

@@ -52,12 +52,12 @@ final class StoreFolder implements AutoCloseable {
   /** Refuses a folder that is in use, or whose state lacks a commit, and then changes nothing. */
   static StoreFolder open(Path root) {
     StateFolder state = StateFolder.amongOtherFiles(root);
-    Path database = state.prepare();
     try {
+      state.create();
       StoreFolder folder = claim(root, state);
       try {
         folder.lock();
-        folder.requireLastCommit(database);
+        folder.requireLastCommit(state.prepare());
         return folder;
       } catch (IOException | RuntimeException e) {
         folder.close();

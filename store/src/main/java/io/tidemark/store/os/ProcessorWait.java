@@ -46,13 +46,38 @@ public final class ProcessorWait {
 
   /** Whether a run that has lasted this long has used up its limit. Any thread may ask. */
   public boolean exceeds(long elapsedNanos, Duration limit) {
-    return elapsedNanos > limit.toNanos() && charged(elapsedNanos) > limit.toNanos();
+    return elapsedNanos > limit.toNanos()
+        && chargedInTurnWith(NONE, elapsedNanos) > limit.toNanos();
   }
 
-  private long charged(long elapsedNanos) {
-    double waiting =
-        (double) (waitedNanos() - waitedBeforeNanos) / Math.max(1, System.nanoTime() - sinceNanos);
-    return Math.round(elapsedNanos * Math.clamp(1 - waiting, LEAST_CHARGED, 1));
+  /**
+   * What a stretch that has just ended costs the thread, given the processor time that it got. The
+   * kernel counts a wait only at its end, so this asks whether the thread is ready to run now.
+   */
+  public long chargedForLast(long elapsedNanos, long processorNanos) {
+    return isReady()
+        ? Math.clamp(processorNanos, Math.round(elapsedNanos * LEAST_CHARGED), elapsedNanos)
+        : elapsedNanos;
+  }
+
+  private boolean isReady() {
+    try {
+      String stat = counters == null ? "" : Files.readString(counters.resolveSibling("stat"));
+      return stat.startsWith(" R", stat.lastIndexOf(')') + 1); // The state follows the name.
+    } catch (IOException _) {
+      return false; // The thread has ended.
+    }
+  }
+
+  /** What is charged of a time in which this thread and another have worked in turn. */
+  public long chargedInTurnWith(ProcessorWait other, long elapsedNanos) {
+    double working = 1 - waitingShare() - other.waitingShare();
+    return Math.round(elapsedNanos * Math.clamp(working, LEAST_CHARGED, 1));
+  }
+
+  private double waitingShare() {
+    return (double) (waitedNanos() - waitedBeforeNanos)
+        / Math.max(1, System.nanoTime() - sinceNanos);
   }
 
   private static @Nullable Path ownCounters() {

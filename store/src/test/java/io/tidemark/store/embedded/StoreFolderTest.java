@@ -8,6 +8,8 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.files.ReachFile;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -42,6 +44,24 @@ class StoreFolderTest {
     Path own = Files.writeString(Files.createDirectory(folder.resolve(name)).resolve("a"), "mine");
     assertHasTheRow();
     assertThat(own).hasContent("mine");
+  }
+
+  /** As after a crash while an opening is taken back, or while it goes back to a checked list. */
+  @ParameterizedTest
+  @ValueSource(strings = {"MANIFEST-", "CURRENT"})
+  void aFileThatOnlyAnUnfinishedOpeningHasIsPutBack(String missing) throws IOException {
+    Path database = folder.resolve("db");
+    List<Path> files = Trees.list(database).stream().filter(Files::isRegularFile).toList();
+    Path links =
+        Files.createDirectory(database.resolve("opening-" + ReachFile.read(database).sequence()));
+    for (Path file : files) {
+      Files.createLink(links.resolve(file.getFileName()), file);
+      if (file.getFileName().toString().startsWith(missing)) {
+        Files.delete(file);
+      }
+    }
+
+    assertHasTheRow();
   }
 
   /** A link to itself gives an error wherever a bad sector in the folder would. */

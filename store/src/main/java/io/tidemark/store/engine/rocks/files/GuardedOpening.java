@@ -47,7 +47,22 @@ public final class GuardedOpening {
     this.links = folder.resolve(PREFIX + reached.sequence());
   }
 
-  /** Throws {@code DAMAGED}, and leaves the files as they were, if their list is too old. */
+  /** Undoes an opening that a crash broke off. Until then the folder may lack any of its files. */
+  static void takeBackUnfinished(Path folder) {
+    ReachFile reached = ReachFile.ifSound(folder).orElse(null);
+    try {
+      if (reached != null) {
+        new GuardedOpening(folder, reached).takeBack();
+      }
+    } catch (IOException e) {
+      throw EngineFailures.ofReading(e, folder);
+    }
+  }
+
+  /**
+   * Opens a folder that has been {@linkplain StateFolder#prepare prepared}. Throws {@code DAMAGED},
+   * and leaves the files as they were, if their list is too old.
+   */
   public static Database open(Path folder, Supplier<Database> opener) {
     ReachFile reached = ReachFile.ifSound(folder).orElse(null);
     if (reached == null) {
@@ -55,7 +70,6 @@ public final class GuardedOpening {
     }
     var guard = new GuardedOpening(folder, reached);
     try {
-      guard.takeBack();
       Predicate<Database> isRecent =
           opened -> opened.call(db -> db.getLatestSequenceNumber()) >= reached.sequence();
       for (int tries = 0; tries < TRIES; tries++) {

@@ -55,7 +55,15 @@ public final class StateFolder {
     return database;
   }
 
-  /** Finishes any replacement, and returns the database's folder. */
+  /** Makes the folders that are missing, and changes nothing else. */
+  public void create() throws IOException {
+    Files.createDirectories(database, OWNER_ONLY);
+  }
+
+  /**
+   * Finishes any replacement, undoes any unfinished opening, and returns the database's folder.
+   * Call it under the folder's lock, before anything looks at the files.
+   */
   public Path prepare() {
     try {
       if (replaceable && Trees.exists(incoming)) {
@@ -66,9 +74,10 @@ public final class StateFolder {
         Trees.delete(database);
         Files.move(incoming, database, StandardCopyOption.ATOMIC_MOVE);
       }
-      Files.createDirectories(database, OWNER_ONLY);
+      create();
       sync(root);
       sync(root.resolve("..").toRealPath());
+      GuardedOpening.takeBackUnfinished(database);
       requireWholeOrNew();
       return database;
     } catch (IOException e) {
