@@ -10,7 +10,7 @@ Kind: lost data. State: fixed.
 
 **The same mistake elsewhere.** A node, too, checked for `CURRENT` first, and going back to a checked list deletes that file for a moment. One kill there made a sound state pass for damaged. The tester found this by reading.
 
-**Fix.** `StateFolder.prepare`, which every opening begins with, takes the unfinished opening back. The embedded store now locks its folder before that, so that a second program cannot undo the first one's opening.
+**Fix.** `StateFolder.prepare` takes the unfinished opening back before either check. The embedded store now locks its folder before that, so that a second program cannot undo the first one's opening.
 
 **Test.** `StoreFolderTest.aFileThatOnlyAnUnfinishedOpeningHasIsPutBack`.
 

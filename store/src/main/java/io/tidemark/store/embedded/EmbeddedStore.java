@@ -20,6 +20,7 @@ import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.app.Upgrades;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.rocks.RocksEngine;
@@ -463,9 +464,13 @@ public final class EmbeddedStore implements AutoCloseable {
   }
 
   private void makeDurable() {
-    boolean more = true;
-    while (more) {
-      more = store.drain();
+    try {
+      for (boolean more = true; more; ) {
+        more = store.drain();
+      }
+    } catch (EngineException full) {
+      engine.maintain(); // Only this gives up expired history, and so makes room.
+      throw full;
     }
     engine.maintain();
     durable = engine.flush();

@@ -18,6 +18,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.TransactionOptions;
 import java.nio.file.Path;
@@ -128,6 +129,32 @@ class EmbeddedStoreTest {
               return method.invoke(real, arguments);
             });
     return EmbeddedStore.start(engine, OwnCode.of(List.of()), TransactionOptions.DEFAULT);
+  }
+
+  @Test
+  void aCommitThatFindsTheDiskFullGivesUpExpiredHistory() {
+    var isFullOfHistory = new AtomicBoolean();
+    Engine real = new MemoryEngine();
+    Engine engine =
+        Reflection.newProxy(
+            Engine.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("maintain")) {
+                isFullOfHistory.set(false);
+              } else if (method.getName().equals("apply") && isFullOfHistory.get()) {
+                throw new EngineException(EngineException.Kind.DISK_FULL, "no room", null);
+              }
+              return method.invoke(real, arguments);
+            });
+    try (var store =
+        EmbeddedStore.start(engine, OwnCode.of(List.of()), TransactionOptions.DEFAULT)) {
+      TxId written = store.put(Table.of("plain", Table.Layout.LARGE), APPLE, RED);
+      isFullOfHistory.set(true);
+
+      assertThatThrownBy(store::commit).hasMessageContaining("no room");
+
+      assertThat(store.commit()).isGreaterThanOrEqualTo(written);
+    }
   }
 
   @Test

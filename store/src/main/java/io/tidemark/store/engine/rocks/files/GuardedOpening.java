@@ -59,10 +59,7 @@ public final class GuardedOpening {
     }
   }
 
-  /**
-   * Opens a folder that has been {@linkplain StateFolder#prepare prepared}. Throws {@code DAMAGED},
-   * and leaves the files as they were, if their list is too old.
-   */
+  /** Throws {@code DAMAGED}, and leaves the files as they were, if their list is too old. */
   public static Database open(Path folder, Supplier<Database> opener) {
     ReachFile reached = ReachFile.ifSound(folder).orElse(null);
     if (reached == null) {
@@ -70,6 +67,7 @@ public final class GuardedOpening {
     }
     var guard = new GuardedOpening(folder, reached);
     try {
+      guard.takeBack();
       Predicate<Database> isRecent =
           opened -> opened.call(db -> db.getLatestSequenceNumber()) >= reached.sequence();
       for (int tries = 0; tries < TRIES; tries++) {
