@@ -11,6 +11,9 @@ Kind: security. State: fixed.
 **Fix.** A client that began with no history holds its first one on trial, until some node's word counts. In that time `heads()` gives nothing to save, and a node that calls an earlier greeter revoked replaces the history.
 Forgetting at every revocation was rejected. A cluster that is founded again may revoke its old nodes, and a client that has seen their commits must still notice the loss.
 
-**Test.** `SchedulingTest.aNewClientDoesNotKeepTheHistoryOfARevokedNodeThatGreetsFirst` was seen to fail without the fix.
+**The same mistake elsewhere.** A client that had true heads followed a revoked node into a restore that it claimed, and reported a sound commit as lost. A node's answer that leads into another epoch now waits until that node's word counts.
+The heads are still shown at once, since nodes that start cold wait only 2 s for them.
+
+**Test.** `SchedulingTest.aNewClientDoesNotKeepTheHistoryOfARevokedNodeThatGreetsFirst` and `aClientFollowsARecoveryOnlyOnTheWordOfANodeThatIsVouchedFor` were seen to fail without the fix.
 
 **Cost.** None.

@@ -15,6 +15,7 @@ import io.tidemark.wire.v1.ShownHeads;
 import io.tidemark.wire.v1.Welcome;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,7 @@ final class HeadExchange {
   private List<CarriedHead> shown = List.of();
   private Optional<Epoch> shownIn = Optional.empty();
   private boolean awaitsAnswer;
+  private @Nullable HeadsChecked unheeded;
   private @Nullable TidemarkException refusal;
   private List<CarriedHead> confirmed = List.of();
   private @Nullable Epoch confirmedIn;
@@ -89,10 +91,22 @@ final class HeadExchange {
 
   /**
    * Call it before the message's replies are passed on, so that a commit is kept once it is told.
+   *
+   * @param isBelieved until this holds, the node cannot lead the client into another epoch
    */
-  void receive(ServerMessage message) {
-    if (message.hasHeadsChecked() && message.getHeadsChecked().getNumber() == number) {
-      answered(message.getHeadsChecked());
+  void receive(ServerMessage message, BooleanSupplier isBelieved) {
+    if (message.hasHeadsChecked()) {
+      unheeded = message.getHeadsChecked();
+    }
+    HeadsChecked answer = unheeded;
+    if (answer != null) {
+      if (leadsElsewhere(answer) && !isBelieved.getAsBoolean()) {
+        return;
+      }
+      unheeded = null;
+      if (answer.getNumber() == number) {
+        answered(answer);
+      }
     }
     take(message.getHead(), newestCommitted(message));
     if (!message.getSignedHead().isEmpty()) {
@@ -101,6 +115,13 @@ final class HeadExchange {
       noticeEpoch(signed.head().epoch());
       keeper.addSigned(signed, confirmed);
     }
+  }
+
+  private boolean leadsElsewhere(HeadsChecked answer) {
+    KeptHeads kept = keeper.kept();
+    return !answer.getEpoch().isEmpty()
+        && kept.epoch().isPresent()
+        && !kept.isInUse(Epoch.parse(answer.getEpoch()));
   }
 
   /** Takes the head of a page that has come beside the session. */

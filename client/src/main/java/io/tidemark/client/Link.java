@@ -49,6 +49,11 @@ final class Link implements Environment.Listener {
 
     void heard(Leadership leadership);
 
+    /** Whether the node's word counts, in a message that does or does not answer a request. */
+    default boolean believes(Link link, boolean answers) {
+      return false;
+    }
+
     void replied(Link link, Operation<?> operation, int tag, Reply reply);
 
     /** A write has succeeded in the usual time, so the cluster as a whole is not slow. */
@@ -458,7 +463,7 @@ final class Link implements Environment.Listener {
 
   private boolean takeHeads(ServerMessage message) {
     try {
-      exchange().heads.receive(message);
+      exchange().heads.receive(message, () -> owner.believes(this, message.getRepliesCount() > 0));
       return true;
     } catch (TidemarkException refusal) {
       drop(refusal);

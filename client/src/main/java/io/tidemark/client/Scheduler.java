@@ -184,6 +184,11 @@ final class Scheduler implements Link.Owner {
     standings.welcomed(link, welcome);
   }
 
+  @Override
+  public boolean believes(Link link, boolean answers) {
+    return standings.believes(link, answers);
+  }
+
   /** Without a leader every node has been refusing, so a new one ends all waits. */
   @Override
   public void heard(Leadership leadership) {

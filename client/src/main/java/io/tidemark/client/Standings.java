@@ -84,9 +84,17 @@ final class Standings {
     }
     standing.welcome = welcome;
     standing.lookAtNanos = 0;
-    if (isGood(link, standing) || !expectsOthers) {
+    if (believes(link, false)) {
       keeper.believe();
     }
+  }
+
+  /** Those who run the cluster also take a lone node's word once they have asked it something. */
+  boolean believes(Link link, boolean wasAsked) {
+    Standing standing = byLink.get(link);
+    return (standing != null && isGood(link, standing))
+        || !expectsOthers
+        || (runsTheCluster && wasAsked);
   }
 
   /** Call it before sending the node anything. */
@@ -121,8 +129,7 @@ final class Standings {
     if (needsNoSecondWord && reply.hasStatus()) {
       return;
     }
-    Standing standing = byLink.get(link);
-    if (!needsNoSecondWord && expectsOthers && (standing == null || !isGood(link, standing))) {
+    if (!needsNoSecondWord && expectsOthers && !believes(link, false)) {
       throw new TidemarkException(
           reply.hasWrite() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           link.name()

@@ -10,6 +10,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Epoch;
 import io.tidemark.client.ModelCluster.Node;
 import io.tidemark.known.KnownIssue;
 import java.time.Duration;
@@ -744,6 +745,24 @@ class SchedulingTest {
 
     assertThat(writes()).isTrue();
     assertThat(client.heads().epoch()).contains(epoch(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aClientFollowsARecoveryOnlyOnTheWordOfANodeThatIsVouchedFor(boolean isRevoked) {
+    Node first = near.getFirst();
+    var recovered = new Epoch(epoch(1).history(), 9);
+    first.epoch = Optional.of(recovered);
+    for (Node node : List.of(leader, far, near.getLast())) {
+      node.epoch = Optional.of(isRevoked ? epoch(1) : recovered);
+      node.revoked = isRevoked ? List.of(first.name) : List.of();
+      node.freeze();
+    }
+    List<HistoryBreak> breaks = new ArrayList<>();
+    client = cluster.client().heads(KeptHeadsTest.KEPT).onBreak(breaks::add).build();
+
+    assertThat(writes()).isNotEqualTo(isRevoked);
+    assertThat(breaks).hasSize(isRevoked ? 0 : 1);
   }
 
   @Test
