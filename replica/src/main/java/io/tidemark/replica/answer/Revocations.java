@@ -34,6 +34,9 @@ public final class Revocations {
   /** A row's key is a serial number in hexadecimal, or this and a name. */
   public static final String NAME_PREFIX = MemberNames.REVOKED_PREFIX;
 
+  /** In place of the revoker's name, it says that a restore has made the revocation. */
+  public static final String BY_RESTORE = "init";
+
   public static final String UNCONFIRMED =
       "a recovery may have lost revocations, so only administrators are served until one runs"
           + " 'tidemark cert confirm-revocations'";
@@ -220,7 +223,8 @@ public final class Revocations {
 
   public static Mutation rowOf(String key, Principal by) {
     String table = LossNotes.isNote(key) ? LossNotes.TABLE.name() : TABLE;
-    return new Mutation.Put(table, Bytes.utf8(key), Bytes.utf8(by.name()));
+    String revoker = by.name().equals(BY_RESTORE) ? NAME_PREFIX + BY_RESTORE : by.name();
+    return new Mutation.Put(table, Bytes.utf8(key), Bytes.utf8(revoker));
   }
 
   public static Mutation ofName(String name, Principal by) {

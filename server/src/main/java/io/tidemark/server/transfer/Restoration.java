@@ -80,7 +80,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
     public static final Hindsight NONE = new Hindsight(Map.of(), 0, 0);
 
     /** The value of a revocation that a restore has taken from the cluster's folder. */
-    public static final Bytes BY_RESTORE = Bytes.utf8("init");
+    public static final Bytes BY_RESTORE = Bytes.utf8(Revocations.BY_RESTORE);
 
     /** With no revocation in doubt. */
     public Hindsight(Map<Bytes, Bytes> revoked, long forkedTerm, long highestTerm) {
