@@ -2,6 +2,7 @@ package io.tidemark.log;
 
 import io.tidemark.api.TxId;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Reads durable entries from disk, on any thread. A read that races a truncation returns a run of
@@ -23,4 +24,9 @@ public interface LogReader {
 
   /** The running hash and terms at the end of a durable entry. Throws like {@link #read}. */
   LogPosition positionAt(long seqno);
+
+  /** The hashes that are kept of a trimmed part of the log, if any. */
+  default Optional<HashBlock> trimmedAround(long seqno) {
+    return Optional.empty();
+  }
 }

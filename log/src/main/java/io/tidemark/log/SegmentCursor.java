@@ -45,6 +45,15 @@ final class SegmentCursor implements AutoCloseable {
     return header != null && header.firstSeqno() == seqno + 1 ? header : null;
   }
 
+  /** The same, and null unless the record belongs to a log that ends at {@code end}. */
+  @Nullable RecordHeader headerWithin(LogPosition end) {
+    RecordHeader header = seqno < end.seqno() ? header() : null;
+    // The wrong term means a truncated entry, laid bare by the loss of the segment that cut it.
+    return header != null && header.term() == end.terms().termAt(header.lastSeqno())
+        ? header
+        : null;
+  }
+
   /** The entry under the header just returned, or null if its payload is not intact. */
   @Nullable LogEntry entry(RecordHeader header) {
     var payload = ByteBuffer.allocate(header.payloadBytes());

@@ -6,6 +6,7 @@ import io.tidemark.log.disk.UnreadableException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -15,8 +16,10 @@ import java.util.function.Function;
 final class SegmentReader implements LogReader {
   private final Disk disk;
   private final SegmentChain chain;
+  private final TrimmedHashes hashes;
 
-  SegmentReader(Disk disk, SegmentChain chain) {
+  SegmentReader(Disk disk, SegmentChain chain, TrimmedHashes hashes) {
+    this.hashes = hashes;
     this.disk = disk;
     this.chain = chain;
   }
@@ -38,6 +41,11 @@ final class SegmentReader implements LogReader {
       throw new IllegalArgumentException("no durable entry ends at " + seqno);
     }
     return found;
+  }
+
+  @Override
+  public Optional<HashBlock> trimmedAround(long seqno) {
+    return hashes.around(seqno);
   }
 
   private <T> T inSegmentOf(long seqno, T ifEmpty, Function<Segment, T> read) {
@@ -115,9 +123,8 @@ final class SegmentReader implements LogReader {
   }
 
   private RecordHeader nextHeader(Segment segment, SegmentCursor cursor, LogPosition end) {
-    RecordHeader header = cursor.header();
-    // The wrong term means a truncated entry, laid bare by the loss of the segment that cut it.
-    if (header == null || header.term() != end.terms().termAt(header.lastSeqno())) {
+    RecordHeader header = cursor.headerWithin(end);
+    if (header == null) {
       throw damage(segment, cursor);
     }
     return header;

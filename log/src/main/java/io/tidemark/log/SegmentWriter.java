@@ -31,6 +31,7 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private final SegmentChain chain;
   private final Queue<String> spares;
   private final Trimmer trimmer;
+  private final TrimmedHashes hashes;
   private final SpareFiller filler;
   private final NewestMark mark;
   private final SyncedMark syncedMark;
@@ -49,13 +50,19 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
   private long nextNumber;
   private @Nullable RuntimeException failure;
 
-  SegmentWriter(Disk disk, LogOptions options, RandomGenerator random, LogScan recovered) {
+  SegmentWriter(
+      Disk disk,
+      LogOptions options,
+      RandomGenerator random,
+      LogScan recovered,
+      TrimmedHashes hashes) {
+    this.hashes = hashes;
     this.disk = disk;
     this.options = options;
     this.random = random;
     this.chain = recovered.chain;
     this.spares = new ConcurrentLinkedQueue<>(recovered.spares);
-    this.trimmer = new Trimmer(disk, options, recovered, spares);
+    this.trimmer = new Trimmer(disk, options, recovered, spares, hashes);
     this.filler = new SpareFiller(disk, options.segmentBytes(), spares);
     this.cut = recovered.cut;
     this.mark = recovered.mark;
@@ -113,6 +120,9 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
       case Change.Append _ -> appendRun(before);
       case Change.Cut(long ticket, LogPosition at, boolean reset) -> {
         startSegment(at, reset);
+        if (reset && at.terms().breakTerm() != before.end().terms().breakTerm()) {
+          hashes.clear(); // They may be of the side that was given up.
+        }
         synced = new Synced(ticket, at, before.vote(), before.appendedBytes());
       }
       case Change.SaveVote first -> saveVotes(first, before);

@@ -31,8 +31,9 @@ public final class SegmentedLog implements AutoCloseable {
     headless = recovered.headless;
     damage = List.copyOf(recovered.damage);
     recordedCommit = recovered.released;
-    writer = new SegmentWriter(disk, options, random, recovered);
-    reader = new SegmentReader(disk, chain);
+    var hashes = new TrimmedHashes(disk, TrimmedHashes.FILE_BYTES);
+    writer = new SegmentWriter(disk, options, random, recovered, hashes);
+    reader = new SegmentReader(disk, chain, hashes);
     long committed = Math.max(Math.max(recovered.released, neededAfter), reader.base().seqno());
     tail = new LogTail(writer, reader, options.cacheBytes(), load(committed, recovered.end()));
     if (!damage.isEmpty()) {

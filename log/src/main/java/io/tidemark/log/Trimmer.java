@@ -30,11 +30,18 @@ final class Trimmer {
   private final ProvisionalCut cut;
   private final HeadlessFiles headless;
   private final Queue<String> spares;
+  private final TrimmedHashes hashes;
 
   /** For how many looks in a row a read has been failing, and no segment has answered. */
   private volatile int silentLooks;
 
-  Trimmer(Disk disk, LogOptions options, LogScan recovered, Queue<String> spares) {
+  Trimmer(
+      Disk disk,
+      LogOptions options,
+      LogScan recovered,
+      Queue<String> spares,
+      TrimmedHashes hashes) {
+    this.hashes = hashes;
     this.disk = disk;
     this.options = options;
     this.chain = recovered.chain;
@@ -73,8 +80,11 @@ final class Trimmer {
       if (!unwanted || oldest.end.seqno() > flushed) {
         break;
       }
+      hashes.shrinkToFit();
+      hashes.keep(oldest);
       headless.deleteBefore(oldest.number);
       chain.trim(oldest);
+      disposeOfRetired(); // On a full disk, this makes room for the next segment's hashes.
       bytes -= oldest.fileBytes;
       tooMany--;
     }

@@ -7,7 +7,6 @@ import io.tidemark.consensus.history.HashCheck;
 import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Floor;
-import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
@@ -30,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the heads that clients name. One that is ahead of this node waits for the node to catch
- * up, and one that has left memory is compared with the log on disk. A head whose log is there is
- * never passed unread.
+ * up, and one that has left memory is compared with the log on disk, or with the hashes that it has
+ * kept of trimmed entries. No head is passed unread.
  */
 public final class HeadChecks {
   static final int CAPACITY = 4096;
@@ -56,7 +55,6 @@ public final class HeadChecks {
   }
 
   private final Consensus consensus;
-  private final Log log;
   private final Environment environment;
   private final Queue<Check> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicInteger size = new AtomicInteger();
@@ -72,9 +70,8 @@ public final class HeadChecks {
   private @Nullable Check reading;
   private long nextSweepNanos = Long.MIN_VALUE;
 
-  HeadChecks(Consensus consensus, Log log, Environment environment) {
+  HeadChecks(Consensus consensus, Environment environment) {
     this.consensus = consensus;
-    this.log = log;
     this.environment = environment;
   }
 
@@ -131,8 +128,7 @@ public final class HeadChecks {
     if (verdict.isHeld() && seqno > appliedSeqno) {
       verdict = HeadVerdict.AHEAD; // A read would not include it yet.
     }
-    boolean isOnDisk =
-        verdict == HeadVerdict.TOO_OLD && !check.isRead && seqno >= log.base().seqno();
+    boolean isOnDisk = verdict == HeadVerdict.TOO_OLD && !check.isRead;
     boolean awaitsDisk = isOnDisk && !check.hasReadFailed;
     if (awaitsDisk && reading == null) {
       read(check);
@@ -175,7 +171,6 @@ public final class HeadChecks {
             && check.proved == null
             && !check.isRead
             && !check.equals(reading)
-            && check.head.id().seqno() > log.base().seqno()
             && contained.contains(check.head);
     return isRemembered ? HeadVerdict.CONTAINED : verdict;
   }
@@ -212,7 +207,9 @@ public final class HeadChecks {
           ? HashCheck.DIFFERS
           : HashCheck.of(head, disk.positionAt(seqno));
     } catch (TrimmedException _) {
-      return HashCheck.UNKNOWN;
+      return disk.trimmedAround(seqno)
+          .map(block -> block.has(head.logHash()) ? HashCheck.SAME : HashCheck.DIFFERS)
+          .orElse(HashCheck.UNKNOWN);
     }
   }
 }

@@ -68,9 +68,6 @@ class ReissuedIdsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A head cannot show a fork within one election once the log there is trimmed",
-      failsWith = "the other side's head")
   void aForkWithinATermIsSeenThoughTheLogIsTrimmed() {
     Scenario s = withLogOf(1, 0);
     Machine alone = s.leader();
@@ -84,6 +81,32 @@ class ReissuedIdsTest {
     assertThat(s.verdict(s.show(alone, other, alone)))
         .as("the other side's head")
         .isEqualTo(HeadVerdict.CONTRADICTED);
+  }
+
+  /** Two runs of one seed are one cluster, which is resumed with all its memory and clocks. */
+  @Test
+  void aClusterThatWasResumedWholeStopsAtALostHeadAfterATrimAndAReboot() {
+    Scenario first = withLogOf(3, 0);
+    Head shared = first.commitAndSign(first.leader());
+    Head lost = first.commitAndSign(first.leader());
+    Scenario s = withLogOf(3, 0);
+    List<Machine> all = s.cluster.machines();
+    Machine node = s.leader();
+    assertThat(s.commitAndSign(node)).isEqualTo(shared);
+    var _ = s.clients.newMove();
+    assertThat(s.commit(node)).isEqualTo(lost.id());
+    while (node.running().storage().log().base().seqno() <= lost.id().seqno()) {
+      s.commit(node);
+    }
+    all.forEach(Machine::powerOff);
+    s.cluster.heal(all);
+    s.commit(s.leader());
+
+    assertThat(s.verdict(s.show(node, shared, node)).isHeld()).isTrue();
+    assertThat(s.verdict(s.show(node, lost, node))).isEqualTo(HeadVerdict.CONTRADICTED);
+
+    s.run(ofSeconds(1));
+    assertThat(all).allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.FORKED);
   }
 
   /** The volume ran on another machine meanwhile, so its last ID is above the logbook's. */

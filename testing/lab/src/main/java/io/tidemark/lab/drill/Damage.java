@@ -87,6 +87,7 @@ enum Damage {
 
   private static Path newestSegment(Path data) throws IOException {
     return files(data.resolve("log"))
+        .filter(file -> !file.getName().startsWith("hashes-"))
         .filter(file -> file.length() >= LEAST_SEGMENT_BYTES)
         .max(Comparator.comparingLong(File::lastModified))
         .orElseThrow(() -> new IOException("no log to damage in " + data))
