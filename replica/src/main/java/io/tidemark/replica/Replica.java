@@ -377,6 +377,11 @@ public final class Replica {
     }
 
     @Override
+    public long pulses() {
+      return environment.pulses();
+    }
+
+    @Override
     public ArchiveEvidence archive() {
       return environment.archive();
     }

@@ -22,6 +22,9 @@ public interface Host {
   /** How long real clients take at most to find a node that has started. */
   Duration RECONNECT_TIME = Duration.ofSeconds(2);
 
+  /** The most between two {@linkplain #pulses pulses} of a machine that runs. */
+  Duration LONGEST_PULSE = Duration.ofMillis(1250);
+
   /** Sends on the control lane, or drops the message. */
   void send(String to, Message.Control message);
 
@@ -54,6 +57,12 @@ public interface Host {
 
   /** What this machine's wall clock shows. */
   Instant date();
+
+  /**
+   * A count that grows about once a second while the machine runs, even if this process is paused.
+   * It never makes up for time in which the machine did not.
+   */
+  long pulses();
 
   /** The machines that the configuration lists, and those that were turned away as it did not. */
   default Set<NodeId> knownMachines() {

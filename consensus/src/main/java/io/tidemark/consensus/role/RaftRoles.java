@@ -26,6 +26,7 @@ import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.Stamped;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
+import io.tidemark.consensus.rejoin.Standstill;
 import io.tidemark.consensus.replication.CopySource;
 import io.tidemark.consensus.replication.DiskReads;
 import io.tidemark.consensus.state.Floors;
@@ -70,6 +71,7 @@ public final class RaftRoles implements Transitions {
   private final Ballots ballots;
   private final CopySource copySource;
   private final Floors floors;
+  private final Standstill standstill;
   private RaftRole current;
   private long lastFollowedTerm;
 
@@ -95,6 +97,7 @@ public final class RaftRoles implements Transitions {
     this.host = host;
     this.clock = clock;
     floors = state.floors();
+    standstill = new Standstill(timing, host::pulses, clock);
     ballots = new Ballots(state, log, host);
     copySource = new CopySource(state, log, reads, host);
     current = unattachedAfter(timing.promise());
@@ -258,7 +261,11 @@ public final class RaftRoles implements Transitions {
   }
 
   private void restartIfOutdated(long now) {
-    if (state.restartIfOutdated(now)) {
+    boolean stoodStill = standstill.hasHappened(now);
+    if (stoodStill) {
+      state.restartAfterLostTime("its machine has stood still", now);
+    }
+    if (state.restartIfOutdated(now) || stoodStill) {
       election = null;
       current = unattachedAfter(timing.promise());
     }

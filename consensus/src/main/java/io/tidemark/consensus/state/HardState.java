@@ -173,10 +173,15 @@ public final class HardState {
     if (!lostTime.isProved(log.membership(), now)) {
       return false;
     }
-    host.note(
-        "is unconfirmed: its peers' clocks have run on, so this machine was suspended or set back");
-    restart(now);
+    restartAfterLostTime("its peers' clocks have run on", now);
     return true;
+  }
+
+  /** Goes on as after a reboot. The witness ends first, so that no later process resumes it. */
+  public void restartAfterLostTime(String sign, long now) {
+    endWitness();
+    host.note("is unconfirmed: " + sign + ", so this machine was suspended or set back");
+    restart(now);
   }
 
   private void restart(long now) {
@@ -370,6 +375,12 @@ public final class HardState {
    */
   public void endBoot(List<NodeId> keepers) {
     confirmed = false;
+    endWitness();
+    disk.saveVote(disk.vote().withCleanStop(new CleanStop(boot, log.last(), keepers)));
+    host.note("may reboot: " + keepers + " can confirm it afterwards, if all of them are running");
+  }
+
+  private void endWitness() {
     host.witness(
         new WitnessState(
             WitnessState.ENDED,
@@ -377,8 +388,6 @@ public final class HardState {
             witnessed.durable(),
             witnessed.committed(),
             List.of()));
-    disk.saveVote(disk.vote().withCleanStop(new CleanStop(boot, log.last(), keepers)));
-    host.note("may reboot: " + keepers + " can confirm it afterwards, if all of them are running");
   }
 
   /** How this disk's last confirmed boot ended, if that was cleanly and nothing is lost since. */

@@ -85,6 +85,11 @@ class FollowerTest {
 
   private static final class Deaf implements Host {
     @Override
+    public long pulses() {
+      return 0;
+    }
+
+    @Override
     public Instant date() {
       return Instant.EPOCH;
     }

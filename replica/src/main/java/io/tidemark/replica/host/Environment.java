@@ -88,6 +88,8 @@ public interface Environment {
   /** This machine's own wall clock, which only ever shortens a lease. */
   InstantSource wallClock();
 
+  long pulses();
+
   /** The date for the next entry, given the latest so far or zero. See {@code LedgerClock}. */
   long dateAfter(long latestMillis);
 

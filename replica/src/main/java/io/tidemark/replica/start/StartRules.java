@@ -45,7 +45,9 @@ public final class StartRules {
       return new Rejoin("there is no witness, as after a reboot", false);
     }
     if (witness.bootId() == WitnessState.ENDED) {
-      return new Rejoin("it was stopped during an outage, and prepared for a reboot", false);
+      return new Rejoin(
+          "it was stopped during an outage, and prepared for a reboot, or its machine has lost time",
+          false);
     }
     return keepsLog(witness, evidence.log())
         ? new Resume(witness)

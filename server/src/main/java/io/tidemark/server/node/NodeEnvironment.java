@@ -77,6 +77,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final ExecutorService logReads;
   private final ExecutorService reruns;
   private final ExecutorService readAheads;
+  private final KernelPulse pulse = new KernelPulse();
 
   NodeEnvironment(
       String self,
@@ -190,6 +191,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public long pulses() {
+    return pulse.count();
+  }
+
+  @Override
   public long dateAfter(long latestMillis) {
     return storage.clock().ledger().dateAfter(latestMillis);
   }
@@ -283,6 +289,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     reruns.shutdownNow();
     readAheads.shutdown();
     logReads.close();
+    pulse.close();
   }
 
   private void receive(Message message) {

@@ -46,6 +46,7 @@ final class Cluster {
           "resumes",
           "is unconfirmed: its member has started since",
           "is unconfirmed: its peers' clocks have run on",
+          "is unconfirmed: its machine has stood still",
           "rolled back",
           "is confirmed by a roll call",
           "is confirmed by its boot entry",

@@ -47,6 +47,7 @@ final class Machine {
   private final int index;
   private double clockRate;
   private long clockOffset;
+  private long stoodStillNanos;
   private Duration clockDoubt = Duration.ZERO;
   private Duration wallClockError = Duration.ZERO;
   private Folder folder;
@@ -222,6 +223,11 @@ final class Machine {
 
   long clock() {
     return clockOffset + (long) (world.now() * clockRate);
+  }
+
+  /** Its kernel's timers go by its clock. */
+  long pulses() {
+    return Math.floorDiv(clock() - stoodStillNanos, 1024 * World.MS);
   }
 
   /** From now on its clock runs at this rate, which may be beyond what leases allow for. */
@@ -412,6 +418,30 @@ final class Machine {
   void resume(Image snapshot) {
     goBackTo(snapshot);
     setClock(snapshot.clock());
+  }
+
+  /**
+   * Takes a snapshot that has the process too. Running the result goes back to it once, with the
+   * clock moved on. A process cannot be copied, so it is set aside, and a new one runs meanwhile.
+   */
+  Runnable snapshotWithMemory() {
+    Node process = running();
+    process.pause();
+    var snapshot = new Image(folder, witness, clockOffset, clock());
+    Logbook itsLogbook = logbook;
+    node = null;
+    folder = folder.copy();
+    logbook = blankLogbook();
+    start();
+    return () -> {
+      goBackTo(snapshot);
+      folder = snapshot.folder();
+      logbook = itsLogbook;
+      stoodStillNanos += clock() - snapshot.clock();
+      node = process;
+      cluster.started(process);
+      process.resume();
+    };
   }
 
   void setClock(long reading) {

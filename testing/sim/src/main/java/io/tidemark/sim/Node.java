@@ -409,6 +409,11 @@ final class Node implements Core {
     }
 
     @Override
+    public long pulses() {
+      return machine.pulses();
+    }
+
+    @Override
     public long dateAfter(long latestMillis) {
       return ledgerClock.dateAfter(latestMillis);
     }

@@ -89,7 +89,8 @@ class ResumedSnapshotTest {
   @Test
   @KnownIssue(
       value =
-          "With no head in reach, a resumed snapshot helps to elect a leader that lacks a commit",
+          "With no head in reach, a snapshot that was taken while the node was stopped helps to"
+              + " elect a leader that lacks a commit",
       failsWith = "leaders without the commit")
   void thePairWaitsAlsoWithNoHeadInReach() {
     s.allowForks();
