@@ -9,7 +9,9 @@ import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.pace.RoundTrip;
 import io.tidemark.log.NodeId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -153,6 +155,13 @@ public final class Contact {
 
   public boolean reachable(long now) {
     return now - heardAt < timing.patience();
+  }
+
+  /** What its wall clock shows, if it has answered a recent hello. */
+  public Optional<Instant> date(long now) {
+    return Optional.ofNullable(report)
+        .filter(last -> now - last.stamp() < timing.patience())
+        .map(last -> last.date().plusNanos(now - heardAt));
   }
 
   boolean hasAnsweredSince(long time) {

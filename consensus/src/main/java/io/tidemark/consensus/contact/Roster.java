@@ -126,6 +126,7 @@ public final class Roster {
         to.boot(),
         stamp,
         now,
+        host.date(),
         state.term(),
         log.last(),
         state.durable().seqno(),

@@ -250,6 +250,7 @@ public sealed interface Message {
    *
    * @param stamp the hello's, on the asker's clock
    * @param answeredAt on the clock of the member that answers
+   * @param date the same moment on its wall clock
    * @param distanceNanos how far the member is from its nearest majority
    * @param members the last two lists in its log, the later last
    * @param formerMembers the last machine of each name that earlier lists had, and the last lacks
@@ -268,6 +269,7 @@ public sealed interface Message {
       long toBoot,
       long stamp,
       long answeredAt,
+      Instant date,
       long term,
       TxId last,
       long durable,

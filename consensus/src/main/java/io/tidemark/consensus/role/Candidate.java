@@ -18,7 +18,6 @@ import io.tidemark.log.NodeId;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BinaryOperator;
 
 /**
  * Runs one poll. An election follows only a successful pre-vote, so a member that is cut off or
@@ -89,13 +88,23 @@ final class Candidate implements RaftRole {
       return next.leader(pinned, now);
     }
     if (state.isCold() || backers.values().stream().anyMatch(VoteGranted::cold)) {
-      // The earliest date, so that one fast clock cannot use up the terms of the future.
-      state.passTermsBefore(
-          backers.values().stream()
-              .map(VoteGranted::date)
-              .reduce(host.date(), BinaryOperator.minBy(Instant::compareTo)));
+      state.passTermsBefore(medianDate(now));
     }
     return next.candidate(Poll.ELECTION, false, now);
+  }
+
+  /**
+   * Of all voters in reach, so that no one wrong clock decides. Between two it takes the later: a
+   * slow clock could bring a term back now, while a fast one only uses up those of the future.
+   */
+  private Instant medianDate(long now) {
+    var dates = new HashMap<NodeId, Instant>();
+    for (Contact voter : roster.otherVoters()) {
+      voter.date(now).ifPresent(date -> dates.put(voter.node(), date));
+    }
+    backers.forEach((node, vote) -> dates.put(node, vote.date()));
+    dates.put(state.origin().node(), host.date());
+    return dates.values().stream().sorted().toList().get(dates.size() / 2);
   }
 
   @Override

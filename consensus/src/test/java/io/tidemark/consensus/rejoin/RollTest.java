@@ -10,6 +10,7 @@ import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Proofs;
 import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,7 @@ class RollTest {
         1,
         0,
         0,
+        Instant.EPOCH,
         1,
         last,
         seqno,

@@ -294,6 +294,7 @@ public final class MessageCodec {
         .setToBoot(m.toBoot())
         .setStamp(m.stamp())
         .setAnsweredAt(m.answeredAt())
+        .setDateMs(m.date().toEpochMilli())
         .setTerm(m.term())
         .setLast(encode(m.last()))
         .setKnownCommit(encode(ProofsCodec.highestIn(m.proofs())))
@@ -322,6 +323,7 @@ public final class MessageCodec {
         m.getToBoot(),
         m.getStamp(),
         m.getAnsweredAt(),
+        Instant.ofEpochMilli(m.getDateMs()),
         natural(m.getTerm()),
         decode(m.getLast()),
         natural(m.getDurable()),

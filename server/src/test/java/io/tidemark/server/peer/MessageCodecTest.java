@@ -98,6 +98,7 @@ class MessageCodecTest {
               12,
               77,
               -78,
+              Instant.ofEpochMilli(98),
               5,
               ID,
               39,

@@ -11,6 +11,7 @@ import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.known.KnownIssue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,27 @@ class DatedTermsTest {
     }
 
     assertThat(terms.getLast()).as("the second term").isGreaterThan(terms.getFirst());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "3, 2", "5, 3"})
+  void oneSlowClockDoesNotBringATermBack(int voters, int running) {
+    var s = new Scenario(voters);
+    s.allowForks();
+    s.cluster.machines().forEach(Machine::kill);
+    List<Machine> some = s.cluster.machines().subList(0, running);
+    List<Machine.Image> images = some.stream().map(Machine::image).toList();
+    var terms = new ArrayList<Long>();
+    for (Machine slow : some) {
+      some.forEach(machine -> machine.goBackTo(images.get(some.indexOf(machine))));
+      some.forEach(machine -> machine.setWallClockError(Duration.ZERO));
+      slow.setWallClockError(ofNanos(-s.world.now()).minusDays(terms.size()));
+      s.run(ofSeconds(1));
+      s.cluster.heal(some);
+      terms.add(s.commit(s.leader()).term());
+    }
+
+    assertThat(terms).isSorted().doesNotHaveDuplicates();
   }
 
   @Test
