@@ -51,6 +51,28 @@ class MembershipTest {
   }
 
   @Test
+  void itsVoteDoesNotCountThoughNobodyHasToldItThatItWasReplaced() {
+    Machine successor = replaceC();
+    s.headOf(b, s.commit(a));
+    var granted = new AtomicBoolean();
+    s.cluster.setTap(
+        (from, _, message) -> {
+          boolean isItsVote = from.equals(c) && message instanceof Message.VoteGranted;
+          granted.compareAndSet(false, isItsVote);
+          return isItsVote || (from.equals(b) && message instanceof Message.VoteRequest);
+        });
+    long term = b.running().replicaStatus().term();
+    a.kill();
+    successor.kill();
+
+    s.cluster.heal(List.of(b, c));
+    s.run(ofSeconds(5));
+
+    assertThat(granted).isTrue();
+    assertThat(b.running().replicaStatus().term()).isEqualTo(term);
+  }
+
+  @Test
   void anOldDiskThatStillListsTheReplacedMachineLearnsBetterInItsRollCall() {
     a.backUp();
     Machine successor = replaceC();
