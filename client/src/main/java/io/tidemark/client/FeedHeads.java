@@ -7,7 +7,7 @@ import java.time.Duration;
  * those with any message of the session, so a ping is enough. Belongs to the loop.
  */
 final class FeedHeads {
-  /** A node signs every 100 ms. */
+  /** A node of release 0.3.0 signs every 100 ms. */
   private static final Duration SIGNING_TIME = Duration.ofMillis(150);
 
   private final Dispatcher dispatcher;

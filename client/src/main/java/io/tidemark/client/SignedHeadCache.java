@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each node's latest signed head, as this process has read it. A node sends the same one to all of
- * its sessions, ten times a second, so only the first client to get it has to parse it.
+ * its sessions, so only the first client to get it has to parse it.
  */
 final class SignedHeadCache {
   private record Entry(ByteString start, ByteString keyLine, CarriedHead head) {}

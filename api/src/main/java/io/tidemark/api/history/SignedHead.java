@@ -5,7 +5,7 @@ import io.tidemark.api.Bytes;
 /**
  * A head that a node has vouched for.
  *
- * @param signer the name of that node, whose own disk held the commit when it signed
+ * @param signer the name of that node, whose own disk had the commit or was about to get it
  * @param note the signed text, with all that is needed to verify it against the cluster's authority
  */
 public record SignedHead(Head head, String signer, Bytes note) {

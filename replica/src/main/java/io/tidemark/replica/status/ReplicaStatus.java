@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaseEndNanos when the lease runs out; {@link Long#MIN_VALUE} if there is none
  * @param wallEnd when it runs out by the wall clock, should the monotonic one stand still
  * @param ancestry the node's history; null on a disk that waits to be founded or filled
- * @param head the newest head that the node may sign: Committed, and on its own disk
+ * @param head the newest commit on the node's own disk; null while the node may sign nothing
  * @param committedHead the head at {@code committed}, which may not be on its disk yet
  * @param stop why the node serves nothing, if a proved commit is the cause
  */

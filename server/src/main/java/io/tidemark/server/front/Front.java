@@ -156,7 +156,6 @@ public final class Front implements AutoCloseable {
       front.every(Duration.ofMillis(250), revoker::refresh);
       front.feedTicker.start();
       front.every(Duration.ofMillis(250), front.sessions::refresh);
-      front.every(Duration.ofMillis(100), front.sessions::pushSignedHeads);
       front.every(Duration.ofSeconds(1), front.statuses::sampleDisk);
       front.every(EventReaders.SAMPLE_PERIOD, front.statuses::sampleCommits);
       front.every(PendingAge.PERIOD, front.statuses::samplePending);

@@ -14,6 +14,7 @@ import io.tidemark.server.identity.Credential;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * that certificate voids the head, whatever key's line is put under it.
  */
 public final class HeadSigner {
-  private record Endorsed(X509Certificate by, NoteSigner headKey, Signature headLine) {}
+  private record Endorsed(
+      X509Certificate by, NoteSigner headKey, Signature headLine, Bytes encodedLine) {}
 
   private final String node;
   private final Supplier<Credential> tls;
@@ -99,14 +101,18 @@ public final class HeadSigner {
    * Whether the head carries the present certificate. An earlier one may be about to be revoked.
    */
   public boolean hasPresentCertificate(SignedHead signed) {
-    return signed.note().asUtf8().endsWith(endorsed().headLine().line());
+    byte[] note = signed.note().array();
+    byte[] line = endorsed().encodedLine().array();
+    return Arrays.equals(
+        note, Math.max(0, note.length - line.length), note.length, line, 0, line.length);
   }
 
   private synchronized Endorsed endorsed() {
     Credential credential = tls.get();
     if (endorsed == null || !endorsed.by().equals(credential.certificate())) {
       NoteSigner headKey = headKeys.get();
-      endorsed = new Endorsed(credential.certificate(), headKey, lineFor(headKey, credential));
+      Signature line = lineFor(headKey, credential);
+      endorsed = new Endorsed(credential.certificate(), headKey, line, Bytes.utf8(line.line()));
     }
     return endorsed;
   }

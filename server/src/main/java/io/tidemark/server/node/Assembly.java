@@ -36,7 +36,6 @@ import io.tidemark.server.front.heads.Heads;
 import io.tidemark.server.front.heads.ShownHeads;
 import io.tidemark.server.front.operation.Sources;
 import io.tidemark.server.heads.HeadSigner;
-import io.tidemark.server.heads.HeadSigning;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.heads.LeadersHash;
 import io.tidemark.server.heads.SigningKeyFile;
@@ -218,9 +217,6 @@ final class Assembly implements AutoCloseable {
               TreeLimits.DEFAULT,
               BootClock::nowNanos);
       own(signingHost.start(receipts, meters, onFailure));
-      var signing =
-          new HeadSigning(signer, () -> replica.replicaStatus().head(), receipts::treeWithin);
-      own(new DutyLoop("signer", signing::step, onFailure)).start();
       own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
       own(
           new Sealing(
@@ -271,7 +267,7 @@ final class Assembly implements AutoCloseable {
       var heads =
           new Heads(
               new ShownHeads(replica, new HeadVerifier(config.cluster(), tls::trusted, revoked)),
-              new GivenHeads(replica::replicaStatus, leadersHash, signing),
+              new GivenHeads(replica::replicaStatus, leadersHash, signer, receipts::treeWithin),
               new ReceiptIssuer(receipts, sources, storage.engine()));
       var attestor = new Attestor(signer, replica::replicaStatus, tls::trusted);
       Startup.awaitArmeria();

@@ -231,13 +231,6 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     }
   }
 
-  /** One thread at a time may call this. */
-  void pushSignedHeadIfOwed(long nowNanos) {
-    if (heads.isOwedASignedHead(nowNanos)) {
-      mailbox().post(this::announceLeadership);
-    }
-  }
-
   void welcomeAgain() {
     welcomeDue = true;
     announceLeadership();

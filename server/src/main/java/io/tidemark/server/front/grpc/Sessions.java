@@ -98,12 +98,6 @@ public final class Sessions {
     }
   }
 
-  /** Sends signed heads to sessions that have fallen silent. One thread at a time may call this. */
-  public void pushSignedHeads() {
-    long nowNanos = System.nanoTime();
-    open.forEach(session -> session.pushSignedHeadIfOwed(nowNanos));
-  }
-
   GateCounts gates() {
     return replica.writeFlow().gates();
   }

@@ -7,22 +7,19 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.history.CarriedHead;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.SignedHead;
+import io.tidemark.api.history.TreeHead;
 import io.tidemark.replica.status.ReplicaStatus;
-import io.tidemark.server.heads.HeadSigning;
+import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.LeadersHash;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.HeadReply;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The heads that a node gives its clients, each encoded once for all. Any thread may ask. */
 public final class GivenHeads {
-  private static final Executor SOON = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
-  private static final int TRIES = 200;
-
   record Unsigned(Head head, String token) {
     String tokenReaching(TxId id) {
       return id.compareTo(head.id()) <= 0 ? token : CarriedHead.unsigned(head.reaching(id)).token();
@@ -52,54 +49,45 @@ public final class GivenHeads {
 
   private final Supplier<ReplicaStatus> replicaStatus;
   private final LeadersHash leadersHash;
-  private final HeadSigning signing;
+  private final HeadSigner signer;
+  private final Function<Head, TreeHead> treeWithin;
   private volatile @Nullable Unsigned unsigned;
   private volatile @Nullable Signed signed;
 
   public GivenHeads(
-      Supplier<ReplicaStatus> replicaStatus, LeadersHash leadersHash, HeadSigning signing) {
+      Supplier<ReplicaStatus> replicaStatus,
+      LeadersHash leadersHash,
+      HeadSigner signer,
+      Function<Head, TreeHead> treeWithin) {
     this.replicaStatus = replicaStatus;
     this.leadersHash = leadersHash;
-    this.signing = signing;
+    this.signer = signer;
+    this.treeWithin = treeWithin;
   }
 
-  /**
-   * Signs what is Committed and on this node's disk. Returns the last ID that the node has reported
-   * Committed, which may be later.
-   */
-  public TxId signNow() {
-    ReplicaStatus now = replicaStatus.get();
-    now.requireServing();
-    Unsigned reported = unsigned();
-    if (reported == null || now.head() == null) {
-      throw new TidemarkException(
-          ErrorCode.NOT_FOUND, "this node signs no head yet; it does once every node is upgraded");
-    }
-    signing.refresh();
-    return reported.head().id();
-  }
-
-  /** A signed head that reaches the ID, once this node's disk has it. It waits about a second. */
-  public CompletableFuture<HeadReply> awaitSigned(TxId id) {
-    return awaitSigned(id, TRIES);
-  }
-
-  private CompletableFuture<HeadReply> awaitSigned(TxId id, int triesLeft) {
+  /** A signed head that reaches all that this node has reported Committed. */
+  public SignedHead signNow() {
+    replicaStatus.get().requireServing();
     Signed newest = signed();
-    if (newest != null && newest.id().compareTo(id) >= 0) {
-      return CompletableFuture.completedFuture(
-          HeadReply.newBuilder()
-              .setEpoch(newest.whole().head().epoch().toString())
-              .setCommitted(Wire.version(newest.id()))
-              .setSigner(newest.whole().signer())
-              .setNote(newest.whole().note().asUtf8())
-              .build());
+    if (newest == null) {
+      throw replicaStatus.get().head() == null
+          ? new TidemarkException(
+              ErrorCode.NOT_FOUND,
+              "this node signs no head yet; it does once every node is upgraded")
+          : TidemarkException.unavailable("this node's disk lacks the recovery yet; ask another");
     }
-    if (triesLeft == 0) {
-      throw TidemarkException.unavailable("this node's disk lacks " + id + " yet; ask another");
-    }
-    return CompletableFuture.runAsync(signing::refresh, SOON)
-        .thenCompose(_ -> awaitSigned(id, triesLeft - 1));
+    return newest.whole();
+  }
+
+  /** The answer to a request for that head. */
+  public CompletableFuture<HeadReply> awaitSigned(SignedHead signed) {
+    return CompletableFuture.completedFuture(
+        HeadReply.newBuilder()
+            .setEpoch(signed.head().epoch().toString())
+            .setCommitted(Wire.version(signed.head().id()))
+            .setSigner(signed.signer())
+            .setNote(signed.note().asUtf8())
+            .build());
   }
 
   /**
@@ -119,18 +107,33 @@ public final class GivenHeads {
     return last;
   }
 
-  /** Null while the node may sign nothing, and until it has signed in its present epoch. */
+  /**
+   * It reaches all that this node has reported Committed, since only a signed head can stop a
+   * cluster that has lost that. Null while the node may sign nothing of its present epoch.
+   */
   @Nullable Signed signed() {
-    SignedHead newest = signing.newest().orElse(null);
-    Head signable = replicaStatus.get().head();
-    if (newest == null || signable == null || !signable.epoch().equals(newest.head().epoch())) {
+    Unsigned reported = unsigned();
+    Head onDisk = replicaStatus.get().head();
+    if (reported == null || onDisk == null || !onDisk.epoch().equals(reported.head().epoch())) {
       return null;
     }
     Signed last = signed;
-    if (last == null || !last.whole().equals(newest)) {
-      last = Signed.of(newest);
+    return last != null && reaches(last, reported.head()) ? last : sign(reported.head());
+  }
+
+  /** A commit wakes all loops at once, and one of them signs for the rest. */
+  private synchronized Signed sign(Head head) {
+    Signed last = signed;
+    if (last == null || !reaches(last, head)) {
+      last = Signed.of(signer.sign(head, treeWithin.apply(head)));
       signed = last;
     }
     return last;
+  }
+
+  private boolean reaches(Signed known, Head head) {
+    return known.id().compareTo(head.id()) >= 0
+        && known.whole().head().epoch().equals(head.epoch())
+        && signer.hasPresentCertificate(known.whole());
   }
 }

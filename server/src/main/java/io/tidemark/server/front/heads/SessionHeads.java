@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * are checked, and adds the node's own to what the session sends. Belongs to the session's loop.
  */
 public final class SessionHeads {
-  /** A session that has fallen silent is sent a signed head no more often than this. */
-  private static final long PUSH_GAP_NANOS = Duration.ofSeconds(1).toNanos();
-
   private static final int MAX_SHOWN_CHARS = 64 << 10;
 
   private enum State {
@@ -55,12 +52,8 @@ public final class SessionHeads {
   private long checks;
   private @Nullable HeadsChecked answer;
 
-  private volatile @Nullable Unsigned toldUnsigned;
-  private volatile @Nullable Signed toldSigned;
-  private volatile boolean spokeSinceAsked;
-
-  /** Owned by the caller of {@link #isOwedASignedHead}. */
-  private long pushedAtNanos = System.nanoTime() - PUSH_GAP_NANOS;
+  private @Nullable Unsigned toldUnsigned;
+  private @Nullable Signed toldSigned;
 
   public SessionHeads(
       Heads heads,
@@ -122,7 +115,6 @@ public final class SessionHeads {
     if (!takesHeads) {
       return;
     }
-    spokeSinceAsked = true;
     if (answer != null) {
       message.setHeadsChecked(answer);
       answer = null;
@@ -143,31 +135,6 @@ public final class SessionHeads {
       }
       toldSigned = signed;
     }
-  }
-
-  /**
-   * Whether the session has fallen silent before it got a signature for its last replies, and there
-   * is one now. One thread at a time may ask, from outside the loop.
-   */
-  public boolean isOwedASignedHead(long nowNanos) {
-    Unsigned reported = toldUnsigned;
-    Signed told = toldSigned;
-    if (reported == null || reaches(told, reported)) {
-      return false;
-    }
-    boolean isSilent = !spokeSinceAsked;
-    spokeSinceAsked = false;
-    if (isSilent
-        && nowNanos - pushedAtNanos >= PUSH_GAP_NANOS
-        && reaches(heads.given().signed(), reported)) {
-      pushedAtNanos = nowNanos;
-      return true;
-    }
-    return false;
-  }
-
-  private static boolean reaches(@Nullable Signed signed, Unsigned reported) {
-    return signed != null && signed.id().compareTo(reported.head().id()) >= 0;
   }
 
   private void check() {

@@ -108,6 +108,20 @@ class HeadsIT {
   }
 
   @Test
+  void theReplyThatCallsAWriteCommittedBringsItsSignedHead() throws IOException {
+    TidemarkClient client = rig.client(rig.follower());
+    String signed = header(node.send("GET", "/v1/head", "", BodyHandlers.ofString()), SIGNED);
+    for (int i = 0; i < 20; i++) {
+      client.write(Write.put("notes", Bytes.utf8("heads"), Bytes.ofLong(i)));
+      assertThat(client.heads().awaitsSignature()).as("awaits a signature").isFalse();
+
+      HttpResponse<String> reply = put(SIGNED, signed);
+      signed = header(reply, SIGNED);
+      assertThat(head(reply, SIGNED).id()).isGreaterThanOrEqualTo(txid(reply));
+    }
+  }
+
+  @Test
   void aJavaClientThatOnlyReadsKeepsAHeadOfWhatItSaw() {
     TidemarkClient client = rig.client(rig.follower());
     for (int i = 0; i < 20; i++) {
