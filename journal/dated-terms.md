@@ -15,7 +15,7 @@ The disks cannot help, as they are what went back. The date does not go back.
 
 ## The decision
 
-A pre-vote says whether its voter is such a member, and gives its date. The candidate takes the earliest date of its majority, so one fast clock uses up nothing. The term is that date's second, counted from 1970.
+A pre-vote says whether its voter is such a member, and gives its date. The candidate takes the median date of the voters in reach, so [no one clock decides](bugs/one-slow-clock-brings-a-term-back.md). The term is that date's second, counted from 1970.
 Recoveries count 100 terms a second and restores 1,000, so their terms are above every such second, and after them the date has no effect. Counting on from the last of those was [a mistake](bugs/dated-term-passes-a-recovery.md). Nodes wait 2 s after a start, so two starts never share a second.
 
 The size of a jump no longer shows a recovery. So a recovery's term goes into the vote file, and travels with every message, until a commit follows it.
@@ -35,7 +35,7 @@ An ID can still be issued again in four cases, in each of which the cluster has 
 
 - The cluster has been recovered or restored before.
 - The upgrade from 0.3.0 was not finished when the images were made.
-- A wall clock of the electing majority is as old as the images, or all were fast at an earlier start.
+- Most wall clocks in reach are as old as the images, or half were fast at an earlier start.
 - The leader and a majority are resumed together with their memory and their clocks, and so hold no election.
 
 In the last two, every input of the nodes is what it was the first time. Only random numbers could differ, and terms must be ordered.

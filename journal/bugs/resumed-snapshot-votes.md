@@ -1,6 +1,6 @@
 # A node resumed from a snapshot of its running machine voted with the snapshot's old disk
 
-Kind: loss. State: open where no head is in reach and the machine's clock counts the time that it lost.
+Kind: loss. State: open where no head is in reach, the machine's clock counts the time that it lost, and the node was stopped in the snapshot.
 
 **Since 0.3.0.** Clients show their heads, which nodes keep as [floors](../floors.md). A head that comes within 2 s keeps the pair from electing, and the write returns with its holder. A later one stops the cluster. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). `ResumedSnapshotTest` and `MovedMemberTest.aClientsHeadKeepsAResumedSnapshotFromElectingThoughNoPeerHasHeardFromIt` assert both. The next paragraphs describe 0.2.0.
 
@@ -70,7 +70,7 @@ On three real nodes, copies of the files and a time namespace stood in for the s
 
 **Cost.** A machine that is suspended for over a second, with its clock stopped, costs what a reboot does. If a member is gone and that machine is needed for the majority, the cluster waits. Votes have 9 more bytes, and the witness 32 for each of up to ten other voters.
 
-## What stays open
+## Fixed in 0.4.0, if the clock is moved on and the node was running
 
 Some hypervisors move the guest's clock on by the time for which the snapshot lay. Cloud Hypervisor's pull request 8256 makes it do so. Take such a clock, and a snapshot of c at time t, when b has just been cut off.
 
@@ -88,5 +88,21 @@ The same holds for a frozen clock if the lost time is within the margin, or if b
 **Failed try,** at 89a6f645. Every gap of a second in a node's steps, or since its witness's last reading, counted as a reboot. `ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach`, which is run 1 and the known issue, then passed.
 `LostTimeTest.aPauseOfTheProcessCausesNoDoubt` and `MovedMemberTest.butIfItWasNeverSetBackTheyMustElect`, in which only the process was away, found no leader.
 
-**Left to try.** While only the process is paused or down, the rest of its machine runs. A model that checked this page pointed that out. A second process that stamps the witness folder would show it, but that one also stands still
-when the node's container is paused, and ends with its service. The kernel's count of interrupts runs on in all those cases, but a busy machine takes as many in a moment as an idle one in minutes, so it would show only an old snapshot.
+**Fix.** While only the process is paused, the rest of its machine runs, as a model that checked this page pointed out. So the node needs a count that goes on without it, and does not make up for lost time.
+
+| Source | Found |
+| --- | --- |
+| The kernel's idle time, load average and interval timers | By reading, all are computed from the clock, and so leap with it |
+| The count of interrupts | A busy machine takes as many in a moment as an idle one in minutes |
+| A second process | It stands still with a paused container, and when it gets no processor |
+| The keep-alive probes of a TCP socket that is connected to itself | Chosen. They came every 1.024 s. The kernel sends them whatever the process does, and sets each timer anew from the present |
+
+`KernelPulse` has that socket, and `Standstill` reads it four times a second. If more time has passed than the pulses account for, the node counts as rebooted, and ends its witness. It allows 1.25 s for each pulse, one pulse more, and 1 s. So it notices any snapshot that is over 3.5 s old.
+
+**Tests.** `StandstillTest` resumes a simulated process with its memory. `KernelPulseTest` has the real socket. No virtual machine was snapshotted.
+
+**Cost.** A machine that is paused or suspended for that long costs what a reboot does, which the two runs above show to be the least. So does a long pause of the process on a machine whose loopback does not work.
+
+## What stays open
+
+If the node's process was stopped when the snapshot was taken, no socket of its own has counted. `ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach` starts a new process, and so shows this case.

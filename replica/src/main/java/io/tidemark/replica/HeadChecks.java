@@ -7,6 +7,7 @@ import io.tidemark.consensus.history.HashCheck;
 import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.Floor;
+import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
@@ -55,6 +56,7 @@ public final class HeadChecks {
   }
 
   private final Consensus consensus;
+  private final Log log;
   private final Environment environment;
   private final Queue<Check> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicInteger size = new AtomicInteger();
@@ -70,8 +72,9 @@ public final class HeadChecks {
   private @Nullable Check reading;
   private long nextSweepNanos = Long.MIN_VALUE;
 
-  HeadChecks(Consensus consensus, Environment environment) {
+  HeadChecks(Consensus consensus, Log log, Environment environment) {
     this.consensus = consensus;
+    this.log = log;
     this.environment = environment;
   }
 
@@ -180,10 +183,13 @@ public final class HeadChecks {
     reading = check;
     var found = new AtomicReference<>(HashCheck.UNKNOWN);
     var failed = new AtomicBoolean();
+    // Before a new checkpoint, the disk may still have entries that were never committed.
+    boolean isTrimmed = check.head.id().seqno() < log.base().seqno();
     environment.offload(
         () -> {
           try {
-            found.set(compare(check.head, environment.logReader()));
+            LogReader disk = environment.logReader();
+            found.set(isTrimmed ? compareTrimmed(check.head, disk) : compare(check.head, disk));
           } catch (DamagedLogException | UncheckedIOException | IllegalArgumentException _) {
             failed.set(true);
           }
@@ -207,9 +213,13 @@ public final class HeadChecks {
           ? HashCheck.DIFFERS
           : HashCheck.of(head, disk.positionAt(seqno));
     } catch (TrimmedException _) {
-      return disk.trimmedAround(seqno)
-          .map(block -> block.has(head.logHash()) ? HashCheck.SAME : HashCheck.DIFFERS)
-          .orElse(HashCheck.UNKNOWN);
+      return compareTrimmed(head, disk);
     }
+  }
+
+  private static HashCheck compareTrimmed(Head head, LogReader disk) {
+    return disk.trimmedAround(head.id().seqno())
+        .map(block -> block.has(head.logHash()) ? HashCheck.SAME : HashCheck.DIFFERS)
+        .orElse(HashCheck.UNKNOWN);
   }
 }

@@ -98,7 +98,7 @@ public final class Replica {
     writes = new WritePath(consensus, log, store, preparer, environment, settings.inFlightBytes());
     readIndexes = new ReadIndexClient(random.nextLong() >>> 2, this::sendLater);
     readIndexServer = new ReadIndexServer(consensus, this::sendLater);
-    headChecks = new HeadChecks(consensus, environment);
+    headChecks = new HeadChecks(consensus, log, environment);
     reporter = new Reporter(consensus, store, applier, writes, environment);
     utilization = new Utilization(clock.getAsLong());
     wallLease = new WallLease(environment.wallClock(), settings.lease(), clock.getAsLong());

@@ -75,6 +75,27 @@ class OldHeadsTest {
     assertThat(verdicts).anyMatch(CompletableFuture::isCompletedExceptionally);
   }
 
+  @Test
+  void aTrueHeadIsNotComparedWithALogThatACheckpointIsAboutToReplace() {
+    var story = new Scenario(Profile.reference(3).withLog(new LogOptions(500, 0, 0)), 1);
+    Machine deposed = story.leader();
+    story.isolate(deposed);
+    for (int i = 0; i < 5; i++) {
+      story.write(deposed);
+    }
+    Machine leader = story.leaderAmong(story.allBut(deposed));
+    Head head = story.commitAndSign(leader);
+    while (leader.running().storage().log().base().seqno() <= head.id().seqno() + 10) {
+      story.commit(leader);
+    }
+    story.cluster.heal(story.cluster.machines());
+    story.await(
+        "a checkpoint", () -> deposed.running().storage().log().base().seqno() > head.id().seqno());
+    deposed.stallDisk(true);
+
+    assertThat(story.verdict(story.show(deposed, head, leader)).isHeld()).isTrue();
+  }
+
   private static Head otherThan(Head known) {
     return new Head(
         known.epoch(), known.id(), known.logHash() + 1, known.termStart(), known.termHash());

@@ -83,6 +83,29 @@ class ReissuedIdsTest {
         .isEqualTo(HeadVerdict.CONTRADICTED);
   }
 
+  @Test
+  @KnownIssue(
+      value = "A node that has skipped an entry with a copy of the state passes any head of it",
+      failsWith = "the other side's head")
+  void andAlsoByANodeThatHasSinceBeenRebuilt() {
+    Scenario s = withLogOf(3, 0);
+    Machine leader = s.leader();
+    Machine rebuilt = s.allBut(leader).getFirst();
+    Head own = s.commitAndSign(leader);
+    while (leader.running().storage().log().base().seqno() <= own.id().seqno()) {
+      s.commit(leader);
+    }
+    rebuilt.wipe();
+    rebuilt.start();
+    s.headOf(rebuilt, s.commit(leader));
+
+    var other = new Head(own.epoch(), own.id(), ~own.logHash(), own.termStart(), own.termHash());
+
+    assertThat(s.verdict(s.show(rebuilt, other, leader)))
+        .as("the other side's head")
+        .isEqualTo(HeadVerdict.CONTRADICTED);
+  }
+
   /** Two runs of one seed are one cluster, which is resumed with all its memory and clocks. */
   @Test
   void aClusterThatWasResumedWholeStopsAtALostHeadAfterATrimAndAReboot() {

@@ -122,19 +122,6 @@ class ResumedSnapshotTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A write of the last 100 ms may have only an unsigned head, which stops no cluster",
-      failsWith = "leaders without the commit")
-  void aTrueHeadStopsThePairThoughItWasNotYetSigned() {
-    fork();
-
-    s.verdict(behind.running().service().judge(lost));
-    s.run(ofSeconds(3));
-
-    assertThat(s.cluster.leaders()).as("leaders without the commit").isEmpty();
-  }
-
-  @Test
   void theHoldersReturnStopsAllThroughRebootsAndChangesNoDisk() {
     TxId other = fork().id();
     holder.start();

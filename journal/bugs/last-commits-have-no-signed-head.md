@@ -1,0 +1,22 @@
+# A cluster that was set back served on without a write of its last 100 ms
+
+Kind: loss. State: fixed.
+
+**Found by** a model that read the limits of [signed heads](../signed-heads.md).
+
+**How it showed.** A client that was told Committed just before the nodes went back had only an unsigned head. It was refused, but the cluster served everybody else.
+
+**Cause.** Nodes signed every 100 ms, and only what was on their own disks. A session that had fallen silent could wait a second for that signature.
+
+**Fix.** A node signs when it sends a message, unless its last signed head reaches all that it has reported Committed. So the reply brings its own proof. The signing thread, the pushes to silent sessions and the wait in `GET /v1/head` are gone.
+
+**Wrong guess.** The first design took it that a reply would have to wait 50 ms for its signature. That came from the timer and the signer's disk, and a head needs neither, since a commit is true whoever holds it.
+
+**Ruled out.** An unsigned head still stops nothing, and must not, since any bank can make up the same bytes. A keyed hash would be cheaper than a signature. But a key of one node is of no use once that node is lost, and a shared key cannot be revoked with a stolen machine.
+
+**Test.** `HeadsIT.theReplyThatCallsAWriteCommittedBringsItsSignedHead`. It replaces a known issue that asked an unsigned head to stop the cluster, in the very steps in which `ResumedSnapshotTest.anUnsignedClaimIsContradictedAndStopsNothing` forbids that.
+
+**Cost.** A node with sessions signs up to once for each entry, at about 45 µs, so up to a tenth of a core. Most messages of a session have about 300 more bytes, which the client parses.
+A signer may not have the commit on its own disk yet, so `status` can name a silent node as a holder that turns out to lack it.
+
+**What is left.** A reader of a feed gets its signature up to 150 ms after a page. An HTTPS or gRPC caller gets signed heads only if it shows one.

@@ -1,0 +1,28 @@
+# A head could not show a fork within one term once the log was trimmed
+
+Kind: loss. State: fixed on each node that trimmed that log itself.
+
+**Found by** a model that read the limits of [signed heads](../signed-heads.md). The simulator shows it.
+
+**How it showed.** A leader and a majority are resumed with their memory and their clocks, so they go on in the same term, and issue the same IDs. Once the log there was trimmed, a head of the lost side passed.
+
+**Cause.** Only the hash after each term's first entry outlived the log, and both sides share that.
+
+**Fix.** Before the log trims a segment, `TrimmedHashes` keeps 4 bytes of the running hash after each entry. A head of a trimmed entry is compared with those. Heads, messages and clients are unchanged.
+
+| Option, by reasoning | Why not |
+| --- | --- |
+| One hash a second, with the last of them in each head | It misses a head of the first second after the fork, and clients of 0.3.0 would drop the new field |
+| The same mark in half of the running hash | It changes the hash, and misses the same heads |
+| Reading the archive | A cluster with an archive notices the loss by that already |
+
+Passing no such head was tried at 5faa5be8, and 10 of 40 sound seeds then told a client of a loss that had not happened. So a block that is missing or damaged lets a head pass, as before.
+
+**A fault of the first version.** It read the log before it looked for hashes. Seed 2125 met a node whose checkpoint had not yet replaced an undone entry on its disk, and a true head stopped the cluster. `OldHeadsTest` now has that story.
+
+**Tests.** `ReissuedIdsTest.aForkWithinATermIsSeenThoughTheLogIsTrimmed` was the known issue. `aClusterThatWasResumedWholeStopsAtALostHeadAfterATrimAndAReboot` has two real sides, and `TrimmedHashesTest` has the files.
+
+**Cost.** Each entry takes 4.3 bytes, which is 740 MB a day at the highest rate of 2,000 entries a second. The oldest go once they take a sixteenth of the free disk. Each segment is read once more before it is trimmed.
+
+**What is left.** A node has no hashes of entries that it skipped with a copy of the state, or whose file had to go. It passes such a head, and its client may then forget that head before it meets a node that knows better.
+No rule with a bounded disk can be complete. Any one of n entries may be the first that differs, and its head may be the only one left, so a node must be able to tell each from another, which takes bits in proportion to n.
