@@ -65,6 +65,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.IParameterExceptionHandler;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
@@ -187,12 +188,28 @@ public final class Main {
   private static CommandLine commandLine(List<Class<?>> verbs) {
     var line = new CommandLine(new Main());
     verbs.forEach(line::addSubcommand);
+    IParameterExceptionHandler withUsage = line.getParameterExceptionHandler();
     return line.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setPosixClusteredShortOptionsAllowed(false)
         .setExecutionStrategy(Main::execute)
         .registerConverter(TxId.class, Main::txId)
+        .setParameterExceptionHandler(
+            (mistake, words) -> {
+              printAsJsonIfAsked(mistake, words);
+              return withUsage.handleParseException(mistake, words);
+            })
         .setExecutionExceptionHandler(Main::explain);
+  }
+
+  /** The parser may have stopped before it came to {@code --json}. */
+  private static void printAsJsonIfAsked(CommandLine.ParameterException mistake, String[] words) {
+    CommandLine verb = mistake.getCommandLine();
+    if (verb.getCommand() instanceof ClientCommand client
+        && Stream.of(words).takeWhile(word -> !word.equals("--")).anyMatch("--json"::equals)) {
+      verb.getCommandSpec().findOption("--json").setValue(true);
+      var _ = client.printedAsJson(String.valueOf(mistake.getMessage()), true);
+    }
   }
 
   /** A key or a value may be {@code -h}, and exit code 0 would then say that it was written. */

@@ -40,6 +40,18 @@ class MainTest {
   }
 
   @Test
+  void soIsOneThatTheParserFinds() {
+    assertThat(run("get", "--nonsense", "t", "--", "--json")).isEqualTo(2);
+    assertThat(out.toString()).isEmpty();
+
+    assertThat(run("ledger", "statement", "a", "--since", "noon", "--json")).isEqualTo(2);
+    assertThat(run("get", "--json")).isEqualTo(2);
+    assertThat(out.toString().lines())
+        .hasSize(2)
+        .allMatch(line -> line.startsWith("{\"error\":\"BAD_REQUEST\""));
+  }
+
+  @Test
   void aNameThatWasRevokedGetsNoNewCertificate(@TempDir Path folder) throws IOException {
     String dir = folder.toString();
     assertThat(run("init", "--dir", dir, "a=a.invalid")).isZero();

@@ -126,7 +126,10 @@ final class ImportCommand extends ClientCommand {
     try {
       loader = load(sheet, Loader.Pass.OPEN, "Importing");
     } catch (TidemarkException e) {
-      remark("tidemark: %s: %s".formatted(e.code(), e.getMessage()));
+      String message = e.code() + ": " + e.getMessage();
+      if (!printedAsJson(message, false)) {
+        remark("tidemark: " + message);
+      }
       remark("Some accounts may have been opened. Run the import again to open the rest.");
       return Exit.INCOMPLETE;
     }

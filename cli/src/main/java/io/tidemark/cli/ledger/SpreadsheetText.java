@@ -13,6 +13,9 @@ final class SpreadsheetText {
   private static final Pattern WORD_AND_NUMBERS =
       Pattern.compile("(\\p{L}{3,}+)[-/., ]*+\\d[-/.,: \\d]*+");
 
+  /** Where the list separator is a semicolon, a cell begins here whatever the quotes say. */
+  private static final Pattern BEFORE_INNER_FORMULA = Pattern.compile(";(?=[\\h\"]*+[-=+@])");
+
   private static final List<String> MONTHS =
       Stream.of("en", "de", "fr", "es", "it", "nl", "pt")
           .flatMap(language -> Stream.of(new DateFormatSymbols(Locale.of(language)).getMonths()))
@@ -25,7 +28,7 @@ final class SpreadsheetText {
   static String guarded(String text) {
     boolean converts =
         !Character.isLetter(text.codePointAt(0)) || BOOLEAN.matcher(text).matches() || isDate(text);
-    return converts ? "'" + text : text;
+    return (converts ? "'" : "") + BEFORE_INNER_FORMULA.matcher(text).replaceAll(";'");
   }
 
   private static boolean isDate(String text) {

@@ -38,8 +38,12 @@ final class StatementPrinter {
   private final Map<String, Long> balances = new TreeMap<>();
   private Map<String, Long> opening = Map.of();
   private boolean headed;
+  private boolean hasEntries;
 
-  /** The last line of a bank's statement in JSON. An account's entries each have a balance. */
+  /**
+   * The last line of a bank's statement in JSON, and of an account's that has no entry to show a
+   * balance.
+   */
   private record Totals(Map<String, Long> opening, Map<String, Long> closing) {}
 
   StatementPrinter(PrintWriter out, boolean ofAccount, boolean csv, boolean json) {
@@ -61,6 +65,7 @@ final class StatementPrinter {
   }
 
   void entry(Entry found) {
+    hasEntries = true;
     Entry entry =
         ofAccount
             ? found.withBalance(balances.merge(found.currency(), found.amount(), Long::sum))
@@ -85,7 +90,7 @@ final class StatementPrinter {
 
   void closing(Map<String, Long> after) {
     totals("closing", after);
-    if (json && !ofAccount) {
+    if (json && !(ofAccount && hasEntries)) {
       out.println(Json.write(new Totals(opening, after)).asUtf8());
     }
   }

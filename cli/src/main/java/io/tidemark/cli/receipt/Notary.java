@@ -61,11 +61,12 @@ final class Notary {
   /** Fetches and judges a head. One that its own signers have not signed is {@code BAD_REQUEST}. */
   Finding examine(NotaryMemory memory) {
     TreeHead last = memory.lastTree();
-    Receipts.Growth growth = growthFrom.apply(last.size());
+    Receipts.Growth proved = growthUnlessDeleted(last);
+    Receipts.Growth growth = proved == null ? growthFrom.apply(0) : proved;
     HeadNote head = growth.head();
     ReceiptPolicy pinned = memory.pinned();
     if (!growth.signers().epoch().equals(pinned.signers().epoch())) {
-      Broken broken = breakOfHistory(memory, growth);
+      Broken broken = breakOfHistory(memory, growth.signers(), proved);
       String left = memory.lastHeadOf(growth.signers().epoch());
       return left == null ? broken : returnTo(HeadNote.parse(Bytes.utf8(left)).tree(), broken);
     }
@@ -81,6 +82,9 @@ final class Notary {
     }
     ReceiptPolicy policy = followed == null ? ReceiptPolicy.of(growth.signers()) : followed;
     policy.verify(head);
+    if (proved == null) {
+      throw unprovable(last);
+    }
     if (!MerkleHashes.provesConsistency(last, head.tree(), growth.consistency())) {
       return new Forked(head);
     }
@@ -91,6 +95,26 @@ final class Notary {
             nameOf(policy),
             "The voters have new keys, which no majority of the pinned ones has signed. No signed row is lost.",
             consistent);
+  }
+
+  /** Null if the node says that the retention has deleted rows which the proof needs. */
+  private Receipts.@Nullable Growth growthUnlessDeleted(TreeHead from) {
+    try {
+      return growthFrom.apply(from.size());
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.TOO_OLD) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** No person may accept this, or an operator could have both sides of a fork signed. */
+  private static TidemarkException unprovable(TreeHead signed) {
+    return new TidemarkException(
+        ErrorCode.TOO_OLD,
+        "the node has deleted the rows that would prove that its history continues the %d which this notary signed, so a fork cannot be ruled out. Begin a new notary with another --state, and hand out its key"
+            .formatted(signed.size()));
   }
 
   private @Nullable ReceiptPolicy tryToFollow(ReceiptPolicy pinned) {
@@ -104,16 +128,18 @@ final class Notary {
     }
   }
 
-  private Broken breakOfHistory(NotaryMemory memory, Receipts.Growth first) {
-    var policy = ReceiptPolicy.of(first.signers());
+  private Broken breakOfHistory(
+      NotaryMemory memory, SignerSet signers, Receipts.@Nullable Growth fromLast) {
+    var policy = ReceiptPolicy.of(signers);
     long signed = memory.lastTree().size();
     for (TreeHead tree : memory.trees().reversed()) {
-      Receipts.Growth growth = tree.size() == signed ? first : growthFrom.apply(tree.size());
-      if (MerkleHashes.provesConsistency(tree, growth.head().tree(), growth.consistency())) {
+      Receipts.Growth growth = tree.size() == signed ? fromLast : growthUnlessDeleted(tree);
+      if (growth != null
+          && MerkleHashes.provesConsistency(tree, growth.head().tree(), growth.consistency())) {
         policy.verify(growth.head());
         return new Broken(
             nameOf(policy),
-            explain(memory.pinned().signers().epoch(), first.signers(), signed, tree.size()),
+            explain(memory.pinned().signers().epoch(), signers, signed, tree.size()),
             new Consistent(growth.head(), memory.after(policy, growth.head(), tree.size())));
       }
     }
@@ -123,7 +149,10 @@ final class Notary {
   /** No person may accept a return to an epoch unless it continues what was signed in it. */
   private Finding returnTo(TreeHead left, Broken broken) {
     HeadNote head = broken.head();
-    Receipts.Growth growth = growthFrom.apply(left.size());
+    Receipts.Growth growth = growthUnlessDeleted(left);
+    if (growth == null) {
+      throw unprovable(left);
+    }
     if (head.tree().size() < left.size() || !growth.head().tree().equals(head.tree())) {
       return new Behind(head);
     }

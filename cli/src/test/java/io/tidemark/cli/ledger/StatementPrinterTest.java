@@ -44,6 +44,29 @@ class StatementPrinterTest {
         .containsExactly("10", "7", "4", "1", "-2", "-5", "-5");
   }
 
+  @Test
+  void aFormulaAfterASemicolonStaysTextToo() {
+    var text = new StringWriter();
+    String message = "a;=1+1; @b;\"+c;-d; rent";
+    new StatementPrinter(new PrintWriter(text), false, true, false)
+        .entry(
+            new Entry(
+                new TxId(1, 2), "a/1", 3, null, "EUR", "transfer", "b/1", 0, "a", null, message));
+
+    assertThat(text.toString()).contains("a;'=1+1;' @b;'\"\"+c;'-d; rent");
+  }
+
+  @Test
+  void anAccountWithNoEntriesHasItsBalanceInJson() {
+    var text = new StringWriter();
+    var printer = new StatementPrinter(new PrintWriter(text), true, false, true);
+    printer.opening(Map.of("EUR", 10L));
+    printer.closing(Map.of("EUR", 10L));
+
+    assertThat(text.toString().lines())
+        .containsExactly("{\"opening\":{\"EUR\":10},\"closing\":{\"EUR\":10}}");
+  }
+
   @ParameterizedTest
   @CsvSource(
       quoteCharacter = '"',

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
@@ -34,11 +36,7 @@ class NotaryTest {
   private final SignedRecord record = new SignedRecord();
   private final Notary notary =
       new Notary(
-          size ->
-              new Receipts.Growth(
-                  record.signedHead(),
-                  record.signers(),
-                  record.consistency(size, record.rows.size())),
+          this::growthFrom,
           pinned -> {
             ReceiptPolicy followed =
                 pinned.follow(record.signedHead(), Json.write(record.signers()));
@@ -46,6 +44,7 @@ class NotaryTest {
             return followed;
           });
   private NotaryMemory memory = NotaryMemory.pinning(ReceiptPolicy.of(record.signers()));
+  private long deletedRows;
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 30})
@@ -116,6 +115,37 @@ class NotaryTest {
   }
 
   @Test
+  void afterABreakTheRowsWhoseProofTheRetentionHasDeletedAreInDoubt() {
+    IntStream.range(0, 3).forEach(_ -> growAndSign(10));
+    record.append(10, "while the notary was off");
+    deletedRows = 35;
+    record.cut = new SignerSet.Cut(record.rows.getLast().txid(), 40);
+    record.epoch = new Epoch(record.epoch.history(), 1000);
+
+    var broken = (Notary.Broken) notary.examine(memory);
+    assertThat(broken.explanation()).contains("kept: 0. Lost: 0. In doubt: 30.");
+    memory = broken.ifAccepted().memory();
+    growAndSign(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRetentionExcusesNoProofWithinAnEpoch(boolean wasLeft) {
+    growAndSign(6);
+    Epoch first = record.epoch;
+    if (wasLeft) {
+      record.epoch = new Epoch(first.history(), 1000);
+      memory = ((Notary.Broken) notary.examine(memory)).ifAccepted().memory();
+      record.epoch = first;
+    }
+    record.rows.removeLast();
+    record.append(5, "7500");
+    deletedRows = 8;
+
+    assertThatThrownBy(() -> notary.examine(memory)).hasMessageContaining("Begin a new notary");
+  }
+
+  @Test
   void theMemoryStaysSmallAndKeepsRecentTreesCloseTogether() {
     record.append(1, "2500");
     Head head = record.signedHead().head();
@@ -179,6 +209,14 @@ class NotaryTest {
 
     assertThat(policy.verify(receipt.proofs().getFirst().head()).notaries())
         .containsExactly("sound");
+  }
+
+  private Receipts.Growth growthFrom(long size) {
+    if (size > 0 && size <= deletedRows) {
+      throw new TidemarkException(ErrorCode.TOO_OLD, "the retention has deleted those rows");
+    }
+    return new Receipts.Growth(
+        record.signedHead(), record.signers(), record.consistency(size, record.rows.size()));
   }
 
   private void changeKeys(String... voters) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Sets;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -155,6 +156,22 @@ class ArchiveRetentionTest {
         .forEach(span -> store.damage(archive.nameOf(span)));
 
     assertRestores(copied);
+  }
+
+  @KnownIssue(
+      value =
+          "a node deletes only its own pieces, as another may be making a copy from its old ones",
+      failsWith = "the former writer's pieces")
+  void theStateThatAFormerWriterCopiedIsDeletedToo() throws IOException {
+    cluster.commit();
+    cluster.committed.flush();
+    copyState();
+    assertThat(store.names("/pieces/n/")).isNotEmpty();
+
+    commitFor(RETENTION.multipliedBy(3));
+
+    assertThat(StateCopy.list(archive)).noneMatch(copy -> copy.node().equals("n"));
+    assertThat(store.names("/pieces/n/")).as("the former writer's pieces").isEmpty();
   }
 
   @Test

@@ -62,7 +62,7 @@ final class GrpcProtocol implements CallInterceptor.Protocol {
     } else {
       return null;
     }
-    Failure failure = Wire.failure(error);
+    Failure failure = GrpcErrors.shortened(Wire.failure(error));
     trailers.put(Wire.FAILURE_TRAILER, failure);
     return GrpcErrors.exception(failure).getStatus();
   }
