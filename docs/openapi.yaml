@@ -1242,8 +1242,10 @@ components:
     IdempotencyKey:
       name: Idempotency-Key
       in: header
-      description: The request ID, in UTF-8 and without quotes. Sent twice under one ID, a write takes effect once.
-      schema: {type: string, minLength: 1, maxLength: 128}
+      description: >-
+        The request ID, without quotes. Sent twice under one ID, a write takes effect once.
+        Use only ASCII, since a generated client may send any other letter as a question mark, and so under another ID.
+      schema: {type: string, minLength: 1, maxLength: 128, pattern: "^[ -~]+$"}
     FirstAttempt:
       name: Tidemark-First-Attempt-Ms
       in: header

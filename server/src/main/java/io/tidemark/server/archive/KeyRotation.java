@@ -1,26 +1,49 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.log.FileEnvelope;
+import io.tidemark.log.disk.Disk;
+import io.tidemark.log.meta.MetaFile;
+import io.tidemark.server.keys.DataKey;
 import io.tidemark.server.keys.Keyring;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
  * Lets a running node take up a changed file of keys. The node reads with a new key at once, and
- * writes with it once the other nodes could read that.
- *
- * @param peersHold whether every other node that answers has the key of this ID
+ * writes with it once the other nodes could read that. From then on it never writes with an older
+ * key, which may have leaked. A note on its disk sees to that after a restart. Thread-safe.
  */
-record KeyRotation(Path file, ArchiveKey key, Predicate<String> peersHold) {
+final class KeyRotation {
   private static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final FileEnvelope FORMAT = new FileEnvelope("TMWK", 1, "ID of the writing key");
+
+  private final Path file;
+  private final ArchiveKey key;
+  private final Predicate<String> peersHold;
+  private final MetaFile<String> note;
+
+  /** The ID of the newest key that the other nodes were found to have. */
+  private volatile String agreed;
+
+  /** {@code peersHold} says whether every other node that answers has the key of an ID. */
+  KeyRotation(Path file, ArchiveKey key, Disk notes, Predicate<String> peersHold) {
+    this.file = file;
+    this.key = key;
+    this.peersHold = peersHold;
+    note = MetaFile.ofText(notes, "writing-key", FORMAT, id -> id, id -> id);
+    agreed = note.read().ifSound().orElse(key.ring().ids().getFirst());
+  }
 
   /**
    * Has a node that starts go on with the key of the archive's newest head, and not with the newest
-   * in its file, which the others may lack. False if the archive did not answer.
+   * in its file, which the others may lack. If they were found to have a later key than that
+   * head's, it takes that one. False if the archive did not answer.
    */
-  static boolean resume(Archive archive) {
+  boolean resume(Archive archive) {
     try {
       takeKeyOfNewestHead(archive);
       return true;
@@ -29,20 +52,33 @@ record KeyRotation(Path file, ArchiveKey key, Predicate<String> peersHold) {
     }
   }
 
-  private static void takeKeyOfNewestHead(Archive archive) throws IOException {
+  private void takeKeyOfNewestHead(Archive archive) throws IOException {
     for (long incarnation : archive.incarnations().reversed()) {
       for (ChunkHead.Listed head : ChunkHead.recent(archive.in(incarnation))) {
         try {
-          ArchiveKey key = archive.key();
           if (incarnation >= archive.incarnation()) {
-            key.writeWith(
-                archive.store().read(head.name(), stored -> key.keyOf(head.name(), stored)));
+            resumeWith(archive.store().read(head.name(), stored -> key.keyOf(head.name(), stored)));
           }
           return;
         } catch (DamagedObjectException | NoSuchFileException _) {
           // The one before it will do.
         }
       }
+    }
+  }
+
+  private synchronized void resumeWith(DataKey ofHead) {
+    Keyring ring = key.ring();
+    List<String> ids = ring.ids();
+    key.writeWith(ring.keys().get(Math.max(ids.indexOf(ofHead.id()), ids.indexOf(agreed))));
+  }
+
+  private synchronized void agreeOn(DataKey newest) {
+    agreed = newest.id();
+    try {
+      note.tryUpdate(agreed);
+    } finally {
+      key.writeWith(newest);
     }
   }
 
@@ -60,8 +96,9 @@ record KeyRotation(Path file, ArchiveKey key, Predicate<String> peersHold) {
       key.readWith(found);
     }
     Keyring ring = key.ring();
-    if (!key.writing().id().equals(ring.newest().id()) && peersHold.test(ring.newest().id())) {
-      key.writeWith(ring.newest());
+    String newest = ring.newest().id();
+    if (ring.keys().size() > 1 && (newest.equals(agreed) || peersHold.test(newest))) {
+      agreeOn(ring.newest()); // At every step, as the disk may have been too full for the note.
     }
     return PAUSE;
   }

@@ -132,6 +132,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final ArchiveRetention retention;
   private final SharedPlace shared;
   private final Calls tokens;
+  private final KeyRotation rotation;
   private final TakeOvers takeOvers;
   private final Engine engine;
   private final Attestor attestor;
@@ -176,6 +177,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     Path folder = NewArchive.folderOf(config);
     cycle = new ArchiveCycle(archive, settings, new FileDisk(folder), log, this, threads);
     watch = cycle.watch();
+    rotation =
+        new KeyRotation(settings.key(), archive.key(), new FileDisk(folder), this::peersHold);
 
     archived = new ArchivedLog(forReaders, this::damaged);
 
@@ -237,7 +240,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
     threads.execute(() -> repeat(MOVE_JOB, this::findLeftBehind, new Semaphore(0)));
     threads.execute(() -> repeat(TWINS_JOB, this::copyLoneObjects, new Semaphore(0)));
-    var rotation = new KeyRotation(settings.key(), archive.key(), this::peersHold);
     threads.execute(() -> repeat(KEYS_JOB, rotation::step, new Semaphore(0)));
     // At a start, the links to the other nodes may still be opening.
     CompletableFuture.delayedExecutor(PLACE_RETRY.toNanos(), TimeUnit.NANOSECONDS, threads)
@@ -281,7 +283,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     health.asking(true);
     try {
       if (!hasResumedKey) {
-        hasResumedKey = KeyRotation.resume(archive);
+        hasResumedKey = rotation.resume(archive);
       }
       return cycle.step(revocations);
     } finally {

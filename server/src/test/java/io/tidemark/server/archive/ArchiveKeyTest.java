@@ -11,6 +11,7 @@ import io.tidemark.api.history.SignedHead;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.keys.Keyring;
@@ -78,14 +79,13 @@ class ArchiveKeyTest {
     rotated.write(file);
     var key = new ArchiveKey(first);
 
-    var _ = new KeyRotation(file, key, _ -> false).step();
+    var _ = rotationOf(key, false).step();
     assertThat(key.ring().keys()).hasSize(2);
     assertThat(key.writing().id()).isEqualTo(first.newest().id());
 
-    var _ = new KeyRotation(file, key, _ -> true).step();
+    var _ = rotationOf(key, true).step();
     first.replace(file);
-    assertThatThrownBy(new KeyRotation(file, key, _ -> true)::step)
-        .hasMessageContaining("lacks keys");
+    assertThatThrownBy(rotationOf(key, true)::step).hasMessageContaining("lacks keys");
     assertThat(key.writing().id()).isEqualTo(rotated.newest().id());
   }
 
@@ -140,7 +140,21 @@ class ArchiveKeyTest {
     new ChunkHead(LogPosition.ORIGIN, 0, 0, Bytes.EMPTY).put(under(second), "n2", true);
     Archive restarted = under(second.withNewKey());
 
-    assertThat(KeyRotation.resume(restarted)).isTrue();
+    assertThat(rotationOf(restarted.key(), false).resume(restarted)).isTrue();
+
+    assertThat(restarted.key().writing().id()).isEqualTo(second.newest().id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNeverWithOneThatItHasLeft(boolean startedWithTheNewKey) throws IOException {
+    new ChunkHead(LogPosition.ORIGIN, 0, 0, Bytes.EMPTY).put(under(first), "n2", true);
+    Keyring second = first.withNewKey();
+    second.write(folder.resolve("archive.key"));
+    var _ = rotationOf(new ArchiveKey(startedWithTheNewKey ? second : first), true).step();
+    Archive restarted = under(second.withNewKey());
+
+    assertThat(rotationOf(restarted.key(), false).resume(restarted)).isTrue();
 
     assertThat(restarted.key().writing().id()).isEqualTo(second.newest().id());
   }
@@ -302,6 +316,11 @@ class ArchiveKeyTest {
   private Archive signing(Keyring ring) {
     return under(ring)
         .with(new ObjectSignatures(SigningNode.under(authority, Role.NODE), null, ""));
+  }
+
+  private KeyRotation rotationOf(ArchiveKey key, boolean peersHold) {
+    var notes = new FileDisk(folder.resolve("notes"));
+    return new KeyRotation(folder.resolve("archive.key"), key, notes, _ -> peersHold);
   }
 
   private Archive under(Keyring ring) {
