@@ -158,6 +158,7 @@ class ArchiveRetentionTest {
     assertRestores(copied);
   }
 
+  @Test
   @KnownIssue(
       value =
           "a node deletes only its own pieces, as another may be making a copy from its old ones",
