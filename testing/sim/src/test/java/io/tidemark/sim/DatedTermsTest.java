@@ -151,6 +151,22 @@ class DatedTermsTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "With two voters in reach, one fast clock uses up the terms of the future",
+      failsWith = "the term")
+  void norIfOnlyOneOtherIsInReach() {
+    var s = new Scenario(3);
+    List<Machine> pair = s.allBut(s.leader());
+    pair.getFirst().setWallClockError(ofDays(1));
+    s.cluster.machines().forEach(Machine::kill);
+    s.cluster.heal(pair);
+
+    assertThat(s.term())
+        .as("the term")
+        .isLessThanOrEqualTo(pair.getLast().wallClock().getEpochSecond());
+  }
+
+  @Test
   void aRecoveredClusterStaysBelowALaterRecoveryHoweverLateItRestarts() {
     Scenario s = recovered();
     long recovery = s.term();

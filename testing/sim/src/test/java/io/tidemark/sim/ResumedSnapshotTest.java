@@ -122,6 +122,19 @@ class ResumedSnapshotTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "A caller that takes no signed head has only an unsigned one, which stops no cluster",
+      failsWith = "leaders without the commit")
+  void aTrueHeadStopsThePairThoughItWasNotYetSigned() {
+    fork();
+
+    s.verdict(behind.running().service().judge(lost));
+    s.run(ofSeconds(3));
+
+    assertThat(s.cluster.leaders()).as("leaders without the commit").isEmpty();
+  }
+
+  @Test
   void theHoldersReturnStopsAllThroughRebootsAndChangesNoDisk() {
     TxId other = fork().id();
     holder.start();

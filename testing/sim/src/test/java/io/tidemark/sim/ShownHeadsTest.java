@@ -55,6 +55,19 @@ class ShownHeadsTest {
     assertThat(s.cluster.leaders()).as("the real cluster's leaders").isNotEmpty();
   }
 
+  /** The steps of the case above, which also tell of a cluster that was resumed with its memory. */
+  @Test
+  void butAClusterThatWentBackAndHasTheSameInputsMustStop() {
+    var earlier = new Scenario(3);
+    assertThat(earlier.commitAndSign(earlier.allBut(earlier.leader()).getFirst())).isEqualTo(last);
+    Head lost = earlier.commitAndSign(earlier.leader());
+
+    s.show(leader, lost, earlier.leader());
+    s.run(ofSeconds(10));
+
+    assertThat(all).allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.MISSING);
+  }
+
   /** A real node makes its replica, takes a while to open its client port, and only then steps. */
   @Test
   void aSlowStartDoesNotUseUpTheTimeThatClientsGetToShowTheirHeads() {

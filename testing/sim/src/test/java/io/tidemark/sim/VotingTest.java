@@ -3,6 +3,7 @@ package io.tidemark.sim;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message.Poll;
 import io.tidemark.consensus.message.Message.VoteGranted;
 import io.tidemark.consensus.message.Message.VoteRequest;
@@ -33,6 +34,38 @@ class VotingTest {
     assertNeverLeads(b, c);
 
     s.healAndSettle();
+  }
+
+  @Test
+  void aShorterLogOfTheSameTermGetsNoVoteThoughNoHeadShowsWhatItLacks() {
+    s.cluster.setTap(
+        (from, to, _) ->
+            !from.equals(a)
+                || (to.equals(c)
+                    && a.running().replicaStatus().committed().seqno()
+                        < a.running().storage().log().last().seqno()));
+    s.commit(a);
+    a.kill();
+    s.cluster.setTap((from, _, message) -> from.equals(b) || !(message instanceof VoteRequest));
+
+    assertNeverLeads(b);
+
+    s.healAndSettle();
+  }
+
+  @Test
+  void aRefusalThatRestsOnAnUndoneWriteDoesNotOutliveTheElection() {
+    s.isolate(a);
+    s.write(a, new Bank.Move(1001, 0, 1, 100, false, Bank.Kind.PLAIN));
+    a.delayNextHandIn(1500 * World.MS);
+    var overdraws = new Bank.Move(1002, 0, 1, 50, true, Bank.Kind.PLAIN);
+    Attempt late = s.clients.write(a.running(), List.of(overdraws)).getFirst();
+    s.commit(s.leaderAmong(List.of(b, c)));
+    s.cluster.heal(s.cluster.machines());
+
+    s.await("an answer", late::over);
+
+    assertThat(late.status()).isEqualTo(TxStatus.COMMITTED);
   }
 
   @Test
