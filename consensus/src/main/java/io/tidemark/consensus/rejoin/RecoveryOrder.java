@@ -52,21 +52,6 @@ public record RecoveryOrder(
     return highest + TERM_JUMP + SECONDS_PER_DAY - secondsBehind % SECONDS_PER_DAY;
   }
 
-  /** Throws if the terms in use show a date that is over a minute later than this one. */
-  public static void requireNotPassed(Instant date, long highest, @Nullable TxId incarnation) {
-    long first = incarnation == null ? 0 : incarnation.term();
-    boolean isSecond = highest < 1L << 33;
-    Instant shown =
-        isSecond
-            ? Instant.ofEpochSecond(highest)
-            : Instant.ofEpochMilli(first + (highest - MOST_OWN_JUMPS - first) * MILLIS_PER_TERM);
-    if (date.plusSeconds(60).isBefore(shown)) {
-      throw new IllegalArgumentException(
-          "the clocks say %s, but this cluster has run at %s; set them first"
-              .formatted(date, shown));
-    }
-  }
-
   /** Whether a member that was given up has answered after all, or another has started anew. */
   public boolean isOutdatedBy(Report report) {
     Origin from = report.from();

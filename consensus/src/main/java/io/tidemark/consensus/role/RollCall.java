@@ -131,7 +131,6 @@ public final class RollCall implements RaftRole {
   /** See {@link io.tidemark.consensus.Consensus#recover}. */
   public RecoveryPlan recover(Set<String> named, List<TxId> lost, long now, Instant date) {
     Roll roll = recoverable(named, lost, now);
-    RecoveryOrder.requireNotPassed(date, roll.highestTerm(), roll.best().from().incarnation());
     if (!state.isRecovering() && awaitsArchive()) {
       copy = null; // Its term has yet to jump.
     }
