@@ -57,10 +57,12 @@ class VotingTest {
   void aRefusalThatRestsOnAnUndoneWriteDoesNotOutliveTheElection() {
     s.isolate(a);
     s.write(a, new Bank.Move(1001, 0, 1, 100, false, Bank.Kind.PLAIN));
-    a.delayNextHandIn(1500 * World.MS);
+    a.delayNextHandIn(950 * World.MS);
     var overdraws = new Bank.Move(1002, 0, 1, 50, true, Bank.Kind.PLAIN);
     Attempt late = s.clients.write(a.running(), List.of(overdraws)).getFirst();
-    s.commit(s.leaderAmong(List.of(b, c)));
+    s.await(
+        "a new term",
+        () -> b.running().replicaStatus().term() > a.running().replicaStatus().term());
     s.cluster.heal(s.cluster.machines());
 
     s.await("an answer", late::over);
