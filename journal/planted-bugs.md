@@ -101,7 +101,7 @@ The first check to run all 96 patches, at 931d4f9e, spent longer on them than on
 Holding one run in a hundred for up to 1.2 s caught nothing in 1,500 seeds. The guess was that a newer check, of the settings' version, hid the bug. A count showed otherwise:
 in 1,500 seeds, eight runs reached the leader of another term, all passed that check, and **none of them had been made on a version that was undone**.
 The bug needs a follower that is cut off with the old leader, runs on its doomed tail, and rejoins while that run is held. Chance had supplied that ten times in 4,000 seeds before the rewrite; which change ended it was not traced.
-The plot `STRANDED_RUN` now arranges it, and seed 416 catches the bug as `SERIALIZABLE`.
+The plot `STRANDED_RUN` now arranges it, and seed 416 caught the bug as `SERIALIZABLE`. Later it took 5,680 seeds, and `vote-for-shorter-log` took 3,459, so both now have a story, as has `replaced-machine-votes`.
 
 ## Why `roll-call-once` got away
 

@@ -1,6 +1,6 @@
 # A cluster that was set back served on without a write of its last 100 ms
 
-Kind: loss. State: fixed.
+Kind: loss. State: fixed for callers that take signed heads, with the exceptions at the end.
 
 **Found by** a model that read the limits of [signed heads](../signed-heads.md).
 
@@ -14,9 +14,11 @@ Kind: loss. State: fixed.
 
 **Ruled out.** An unsigned head still stops nothing, and must not, since any bank can make up the same bytes. A keyed hash would be cheaper than a signature. But a key of one node is of no use once that node is lost, and a shared key cannot be revoked with a stolen machine.
 
-**Test.** `HeadsIT.theReplyThatCallsAWriteCommittedBringsItsSignedHead`. It replaces a known issue that asked an unsigned head to stop the cluster, in the very steps in which `ResumedSnapshotTest.anUnsignedClaimIsContradictedAndStopsNothing` forbids that.
+**Test.** `HeadsIT.theReplyThatCallsAWriteCommittedBringsItsSignedHead`.
 
 **Cost.** A node with sessions signs up to once for each entry, at about 45 µs, so up to a tenth of a core. Most messages of a session have about 300 more bytes, which the client parses.
 A signer may not have the commit on its own disk yet, so `status` can name a silent node as a holder that turns out to lack it.
 
 **What is left.** A reader of a feed gets its signature up to 150 ms after a page. An HTTPS or gRPC caller gets signed heads only if it shows one.
+A follower that reports a new term's commit before its own watermark is in that term cannot sign it until then. `ResumedSnapshotTest.aTrueHeadStopsThePairThoughItWasNotYetSigned` is the known issue.
+That test itself can never pass. `anUnsignedClaimIsContradictedAndStopsNothing` gives the nodes the same inputs, as a bank could, and requires that they serve on.

@@ -13,4 +13,4 @@ Kind: wrong answer. State: fixed.
 **Test.** `DatedTermsTest.oneSlowClockDoesNotBringATermBack` failed in all three cases without the fix.
 
 **Cost.** If only two voters are in reach and one clock is fast, the term goes into the future, and the date protects no ID until it has caught up. Two clocks cannot show which of them is wrong.
-The later one is the better guess, since a return to an image sets a clock back and never forward.
+The later one is the better guess, since a return to an image sets a clock back and never forward. `DatedTermsTest.norIfOnlyOneOtherIsInReach` is the known issue. Only waiting for a third clock would cure both, and then one wrong clock and one crash would stop a cluster of three.

@@ -106,3 +106,8 @@ The same holds for a frozen clock if the lost time is within the margin, or if b
 ## What stays open
 
 If the node's process was stopped when the snapshot was taken, no socket of its own has counted. `ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach` starts a new process, and so shows this case.
+So does a process that is killed before its first step after the return. A running node's snapshot also passes if it is under 3.5 s old, or under 2.5 s and two and a half leases.
+
+A stopped node that counted as rebooted was the failed try above. The switches of the kernel's thread `kcompactd0` were measured as a pulse of the whole machine. They came twice a second, but once in half an hour the thread slept for 32 s, which would have cost a sound node its vote.
+
+**Left to try.** The socket could outlive the process, in a second service or in systemd's store of file descriptors. That would cover only installs that use the new unit file.

@@ -13,7 +13,6 @@ import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.LeadersHash;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.HeadReply;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -80,14 +79,13 @@ public final class GivenHeads {
   }
 
   /** The answer to a request for that head. */
-  public CompletableFuture<HeadReply> awaitSigned(SignedHead signed) {
-    return CompletableFuture.completedFuture(
-        HeadReply.newBuilder()
-            .setEpoch(signed.head().epoch().toString())
-            .setCommitted(Wire.version(signed.head().id()))
-            .setSigner(signed.signer())
-            .setNote(signed.note().asUtf8())
-            .build());
+  public static HeadReply replyWith(SignedHead signed) {
+    return HeadReply.newBuilder()
+        .setEpoch(signed.head().epoch().toString())
+        .setCommitted(Wire.version(signed.head().id()))
+        .setSigner(signed.signer())
+        .setNote(signed.note().asUtf8())
+        .build();
   }
 
   /**

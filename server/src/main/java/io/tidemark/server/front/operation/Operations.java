@@ -14,6 +14,7 @@ import io.tidemark.server.founding.OrderIntake;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.front.forward.Forwarder;
+import io.tidemark.server.front.heads.GivenHeads;
 import io.tidemark.server.front.heads.Heads;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.ClientErrors;
@@ -250,7 +251,7 @@ public final class Operations {
       case HEAD -> {
         origin.slowDown(caller.account().reports().delayNanos(System.nanoTime()));
         yield Tasks.run(Tasks.now(), caller.account().readers(), heads.given()::signNow)
-            .thenCompose(heads.given()::awaitSigned)
+            .thenApply(GivenHeads::replyWith)
             .thenApply(reply::setHead);
       }
       case STATUS -> {
