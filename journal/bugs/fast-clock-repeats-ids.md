@@ -21,3 +21,7 @@ by one term a second as it catches up. It is at most a day's seconds, and so del
 
 **What is left.** If the clock is set back between two recoveries that know nothing of each other, or passes a whole number of days behind, the later one has the lower term. They then share IDs only if their terms meet by chance.
 No rule can order them: the second has the disks and the date of a first recovery that ran at that earlier time. `RestorationTest.andAreInOrderThoughItWasSetBackBetweenThem` is the known issue.
+Its two recoveries have the same disks, and dates a second apart. With right clocks, the same two inputs come in the other order, and a recovery cannot see which order it is in. So any rule gets one of the two cases wrong.
+
+**Failed try,** at 4e911181e. `recover` refused a date that lay over a minute before the one that its terms show. The known issue stayed, since its disks show nothing.
+And a cluster that had once started with fast clocks could not be recovered with right ones, for as long as they had been fast. `RollCallCopyTest` has such a story, and failed.
