@@ -86,3 +86,14 @@ with `bench steady --accounts 100000 --rate 40000 --seconds 20 --warm-up 25 --ch
 
 The host withheld about 7% of the processor time in the first pair of runs, and under 1% in the others.
 The nodes pay at most 2 to 3 µs, and no write waits longer. The client library paid 14 µs, which we had not expected: it parsed a head, and rebuilt its list of kept heads, for every message that reported a commit.
+
+## The fixes of 0.4.0
+
+[Performance](../docs/performance.md#what-this-releases-fixes-cost) has the method. Each commit ran in turn with 7e9014ae, and no run had a violation.
+
+| Commit | Excess p99 of each run, ms | 0.3.0 in turn | Leader's µs | 0.3.0 in turn |
+| --- | --- | --- | --- | --- |
+| 6c76ee55, on a noisy host | 33, 67, 23 | 16, 144, 16 | 39.5 (median) | 39.5 (median) |
+| 8d666641 | 13.7, 12.3, 14.2 | 11.1, 12.1, 11.0 | 37.3, 38.4, 37.3 | 37.8, 37.0, 36.4 |
+
+The second commit signs a head with every reply that reports a commit, where nodes had signed ten a second. We feared that more than it deserved, since one signature serves all sessions and a whole entry. All fixes together cost a follower and the client about 2 µs each.

@@ -4,11 +4,13 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
 import io.tidemark.api.Principal;
+import io.tidemark.consensus.Overview;
 import io.tidemark.log.Ancestry;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.replica.status.Report;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.front.operation.NodeStatuses;
 import io.tidemark.server.front.operation.Operations;
@@ -24,8 +26,10 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The open sessions, and what they are all told about the cluster. */
@@ -38,6 +42,8 @@ public final class Sessions {
   private final Set<Session> open = ConcurrentHashMap.newKeySet();
   private final LoadGauge load = new LoadGauge(Runtime.getRuntime().availableProcessors());
   private final WaitGauge wait = new WaitGauge();
+  private volatile Set<String> nonVoters = Set.of();
+  private CompletableFuture<Void> lookAtVoters = CompletableFuture.completedFuture(null);
   private List<Replica> members;
   private Set<String> revoked;
   private @Nullable Ancestry ancestry;
@@ -85,6 +91,9 @@ public final class Sessions {
     load.sample(ProcessUsage.cpuNanos(), replica.writeFlow().sequencerPercent(), System.nanoTime());
     wait.sample(replica.writeFlow().commitWaits());
     open.forEach(Session::endIfShutOut);
+    if (lookAtVoters.isDone()) {
+      lookAtVoters = replica.report().thenAccept(this::noteNonVoters);
+    }
     List<Replica> now = members();
     Set<String> revokedNow = revocations.keys();
     Ancestry ancestryNow = replica.replicaStatus().ancestry();
@@ -153,6 +162,20 @@ public final class Sessions {
   }
 
   private List<Replica> members() {
-    return config.get().members().stream().map(NodeStatuses::describe).toList();
+    return config.get().members().stream()
+        .map(
+            each ->
+                NodeStatuses.describe(each).toBuilder()
+                    .setNonVoter(nonVoters.contains(each.name()))
+                    .build())
+        .toList();
+  }
+
+  private void noteNonVoters(Report report) {
+    nonVoters =
+        report.members().stream()
+            .filter(member -> !member.suffrage().votes())
+            .map(Overview.Member::name)
+            .collect(Collectors.toUnmodifiableSet());
   }
 }

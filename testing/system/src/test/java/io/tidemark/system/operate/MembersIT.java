@@ -2,6 +2,7 @@ package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.StatusException;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
@@ -16,6 +17,7 @@ import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.StatusRequest;
+import io.tidemark.wire.v1.TidemarkGrpc;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -171,6 +173,7 @@ class MembersIT {
     nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/b-2/node.toml"));
     shell.eventually("tidemark get --dir c --node b-1 notes k --view committed", "first");
     assertThat(shell.ok("tidemark status --dir c")).containsPattern("b-1 .* non-voter");
+    awaitGreetingWithNonVoters(first, List.of("b-1", "b-2"));
     assertThat(
             shell.ok("tidemark feed --dir c --node b-1 --timeout 120 --after 0.0 --count 1 notes"))
         .contains("first");
@@ -192,5 +195,26 @@ class MembersIT {
         .as("a client that was only ever told of the node that left")
         .hasValueSatisfying(row -> assertThat(row.value()).isEqualTo(Bytes.utf8("second")));
     assertThat(shell.ok("tidemark compare --dir c")).contains("2 of 2");
+  }
+
+  private static void awaitGreetingWithNonVoters(Inventory cluster, List<String> expected)
+      throws IOException {
+    try (var admin = new Nodes(() -> cluster)) {
+      var session =
+          TidemarkGrpc.newBlockingV2Stub(admin.stub("a-1", PATIENCE).getChannel())
+              .withDeadlineAfter(PATIENCE)
+              .session();
+      List<String> named = List.of();
+      while (!named.equals(expected)) {
+        named =
+            session.read().getWelcome().getReplicasList().stream()
+                .filter(Replica::getNonVoter)
+                .map(Replica::getName)
+                .sorted()
+                .toList();
+      }
+    } catch (StatusException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 }
