@@ -175,7 +175,7 @@ public final class Node implements AutoCloseable {
   }
 
   private NodeConfig withKnownAddresses() {
-    return addresses.newest().book().applyTo(config);
+    return addresses.applyTo(config);
   }
 
   private void reopenSoon() {

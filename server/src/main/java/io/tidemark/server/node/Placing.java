@@ -4,6 +4,7 @@ import com.google.protobuf.StringValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.host.LeadPreference;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Messages;
@@ -49,6 +50,7 @@ final class Placing {
             Topic.ADDRESSES,
             StringValue.parser(),
             (_, said) -> hear(Edition.parse(said.getValue())));
+    peers.introductions().exchange(this::introduction, this::hearIntroduction);
   }
 
   /** From now on, no edition counts that this history calls lost. */
@@ -62,6 +64,17 @@ final class Placing {
     }
   }
 
+  private String introduction() {
+    return addresses.introductionOf(config.get().self().machine()).map(Edition::toJson).orElse("");
+  }
+
+  private void hearIntroduction(NodeId from, String said) {
+    Edition edition = Edition.parse(said);
+    if (!isLost.test(edition.written())) {
+      addresses.hearIntroduction(from, edition);
+    }
+  }
+
   Placement placement() {
     return placement;
   }
@@ -72,6 +85,7 @@ final class Placing {
 
   /** Reads the state, and returns the nanoseconds until it is to be called again. */
   long check() {
+    addresses.forgetLostIntroductions(isLost);
     try (Snapshot committed = store.committedSnapshot()) {
       placement = NodeRegister.placement(committed, config.get().incarnation());
       preference = placement.preferenceAmong(config.get().members());

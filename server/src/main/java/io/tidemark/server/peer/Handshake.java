@@ -158,7 +158,9 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
       Greeting theirs = Greeting.parseFrom(frame.nioBuffer());
       authenticator.dismissals().hear(theirs, identity);
       int version = authenticator.agreeWith(theirs);
-      check.require(new NodeId(peer, identity.generation()), theirs.getProcess());
+      var machine = new NodeId(peer, identity.generation());
+      authenticator.introductions().hear(machine, theirs.getIntroduction());
+      check.require(machine, theirs.getProcess());
       OpenLane open = authenticator.lane(request == null ? theirs : request);
       var connection =
           new Connection(

@@ -20,6 +20,7 @@ final class PeerAuthenticator {
   private final ProtocolVersions versions;
   private final long incarnation;
   private final Dismissals dismissals;
+  private final Introductions introductions = new Introductions();
   private final long process = new SecureRandom().nextLong();
   private final Map<String, OpenLane> lanes = new HashMap<>();
 
@@ -54,6 +55,7 @@ final class PeerAuthenticator {
         .setProcess(process)
         .setLane(lane)
         .setStream(stream)
+        .setIntroduction(introductions.own())
         .build();
   }
 
@@ -78,6 +80,10 @@ final class PeerAuthenticator {
 
   Dismissals dismissals() {
     return dismissals;
+  }
+
+  Introductions introductions() {
+    return introductions;
   }
 
   boolean isInGoodStanding(Identity identity) {

@@ -153,6 +153,10 @@ public final class Peers implements AutoCloseable {
     return calls;
   }
 
+  public Introductions introductions() {
+    return authenticator.introductions();
+  }
+
   /** Takes up changed addresses, links to new members, and drops those that have left. */
   public void reconfigure(NodeConfig changed) {
     sockets.setUpLoop().execute(() -> takeUp(changed));

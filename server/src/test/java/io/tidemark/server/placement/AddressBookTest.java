@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
@@ -66,6 +67,29 @@ class AddressBookTest {
     after.offer(new Edition(new TxId(1, 3), AddressBook.EMPTY));
 
     assertThat(after.newest()).isEqualTo(newer);
+  }
+
+  @Test
+  void aMachineIsTakenAtItsWordOnlyAboutItselfAndOnlyUntilAnEditionIsAsNew(@TempDir Path data) {
+    var newcomer = new NodeId("c", 4);
+    var said =
+        new Edition(
+            new TxId(2, 5), book(at("c", 4, "c1"), at("d", 5, "d1"), Listing.removed("b", 2)));
+    var known = new KnownAddresses(new FileDisk(data), () -> {});
+
+    known.hearIntroduction(new NodeId("c", 3), said);
+    assertThat(known.applyTo(FILE_OF_A).memberNames()).containsExactly("a", "b");
+    known.hearIntroduction(newcomer, said);
+    assertThat(known.applyTo(FILE_OF_A).memberNames()).containsExactly("a", "b", "c");
+
+    known.offer(new Edition(new TxId(2, 9), book(Listing.removed("c", 4))));
+    known.hearIntroduction(newcomer, said);
+    assertThat(known.applyTo(FILE_OF_A).memberNames()).containsExactly("a", "b");
+
+    var lost = new Edition(new TxId(3, 12), said.book());
+    known.hearIntroduction(newcomer, lost);
+    known.forgetLostIntroductions(lost.written()::equals);
+    assertThat(known.applyTo(FILE_OF_A).memberNames()).containsExactly("a", "b");
   }
 
   @Test

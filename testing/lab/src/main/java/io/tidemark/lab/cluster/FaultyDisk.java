@@ -40,6 +40,11 @@ public final class FaultyDisk {
     mend();
   }
 
+  /** The disk of any process that has its {@link #environment}. Its files lie beside the folder. */
+  public static FaultyDisk under(Path folder) throws IOException {
+    return new FaultyDisk(compile(folder.resolveSibling("")), folder);
+  }
+
   /** Whether this machine has the C compiler that building the library takes. */
   public static boolean isAvailable() {
     try {
@@ -133,7 +138,7 @@ public final class FaultyDisk {
     set(0, 0, 0, 0, "");
   }
 
-  Map<String, String> environment() {
+  public Map<String, String> environment() {
     return Map.of(
         "LD_PRELOAD", library.toString(),
         "FAULTY_DISK_SWITCH", switchFile.toString(),
