@@ -104,7 +104,7 @@ public final class Feed<P extends Message> {
   }
 
   private FeedPosition begin(FeedPosition after) {
-    requireServing();
+    requireServing(after);
     try (var access = ReadRights.toCommitted(caller, sources)) {
       pages.requireKnown(access);
       var _ = followCatalog(access, after);
@@ -131,7 +131,7 @@ public final class Feed<P extends Message> {
 
   /** Passes over what was found, and returns a page if one is to be sent now. */
   private Optional<P> step(FeedPosition after, FeedLog.Found found) {
-    requireServing();
+    requireServing(after);
     FeedPosition through = gather(after, found);
     long nowNanos = host.nanoTime();
     boolean moved = !through.equals(reached);
@@ -198,9 +198,9 @@ public final class Feed<P extends Message> {
     return !selection.equals(before);
   }
 
-  private void requireServing() {
+  private void requireServing(FeedPosition after) {
     host.requireAdmitted();
-    sources.replica().replicaStatus().requireServing();
+    log.requireServing(after, sources.replica().replicaStatus());
   }
 
   /** Why a read brought nothing, if that is this node's fault. */

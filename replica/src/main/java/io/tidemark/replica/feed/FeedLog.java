@@ -48,6 +48,21 @@ final class FeedLog {
     return tail;
   }
 
+  /**
+   * Committed log is the same everywhere, so a node that has not caught up still gives an export
+   * what it has, as it does a named version. Others' shares of it depend on the newest rights.
+   */
+  void requireServing(FeedPosition after, ReplicaStatus status) {
+    if (!status.serving()
+        && after.passedSeqno() < status.committed().seqno()
+        && host.caller().principal().readsEverything()
+        && host.caller().readsInAnOutage()) {
+      status.requireServing(status.committed());
+    } else {
+      status.requireServing();
+    }
+  }
+
   /** Finds what follows a place, and uses it on the thread that found it. This never waits. */
   <T> CompletableFuture<T> read(FeedPosition after, Selection selection, Function<Found, T> use) {
     TxId committed = replica.replicaStatus().committed();
@@ -80,7 +95,7 @@ final class FeedLog {
     try {
       return archiveOnly
           ? Optional.empty()
-          : Optional.of(ownRead(status -> tail.replay(after, selection, status)));
+          : Optional.of(ownRead(after, status -> tail.replay(after, selection, status)));
     } catch (TrimmedException _) {
       return Optional.empty();
     }
@@ -89,7 +104,7 @@ final class FeedLog {
   private Found fromArchive(FeedPosition after, Selection selection) {
     LogReader withArchive = host.logWithArchive();
     try {
-      return ownRead(status -> tail.readFrom(withArchive, after, selection, status));
+      return ownRead(after, status -> tail.readFrom(withArchive, after, selection, status));
     } catch (TrimmedException _) {
       TxId oldest = withArchive.base();
       throw TidemarkException.about(
@@ -100,9 +115,9 @@ final class FeedLog {
     }
   }
 
-  private Found ownRead(Function<ReplicaStatus, @Nullable DecodedSpan> read) {
+  private Found ownRead(FeedPosition after, Function<ReplicaStatus, @Nullable DecodedSpan> read) {
     ReplicaStatus status = replica.replicaStatus();
-    status.requireServing();
+    requireServing(after, status);
     DecodedSpan span = read.apply(status);
     return unlessPaused(
         new Found(Origin.OWN_READ, span == null ? List.of() : List.of(span), status.committed()));

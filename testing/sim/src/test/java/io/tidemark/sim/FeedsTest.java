@@ -5,10 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
 import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
+import io.tidemark.replica.answer.CertifiedCaller;
+import io.tidemark.replica.feed.Feed;
 import io.tidemark.store.txn.Request;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.FeedPage;
+import io.tidemark.wire.v1.FeedRequest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What seeds seldom or never deal to a feed. {@link FeedReader} judges every page meanwhile. */
 class FeedsTest {
@@ -42,5 +51,66 @@ class FeedsTest {
             .stream()
             .reduce(0L, Long::sum);
     assertThat(shown).as("12 events, 12 changes and 2 outcomes").isEqualTo(26);
+  }
+
+  @Test
+  void aSurvivorThatIsRestartedGivesItsAdministratorTheCommittedLogAndNoMore() {
+    TxId id = commitAndRestartAlone();
+
+    var feed = feedOnTheSurvivor(Role.ADMIN, true);
+
+    assertThat(readUntilRefused(feed)).isGreaterThanOrEqualTo(id);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ADMIN, false", "OPERATOR, true", "AUDITOR, true", "MEMBER, true"})
+  void andOthersNoneOfIt(Role role, boolean ownsTheMachine) {
+    var _ = commitAndRestartAlone();
+
+    var feed = feedOnTheSurvivor(role, ownsTheMachine);
+
+    assertThat(readUntilRefused(feed)).isEqualTo(TxId.ZERO);
+  }
+
+  private TxId commitAndRestartAlone() {
+    Node leader = cluster.leaders().getLast();
+    var letter = new Post.Edit(false, "ann/bob/0", "999999999;", 1);
+    var _ =
+        UnjudgedWrite.commit(
+            leader, Request.of(Readers.MEMBERS.getFirst(), Post.call(List.of(letter))));
+    TxId id = leader.replicaStatus().committed();
+    world.run(ofSeconds(1));
+    cluster.machines().forEach(Machine::kill);
+    leader.machine().start();
+    world.run(ofSeconds(3));
+    return id;
+  }
+
+  private Feed<FeedPage> feedOnTheSurvivor(Role role, boolean ownsTheMachine) {
+    record Reader(Principal principal, String serial, boolean ownsTheMachine)
+        implements CertifiedCaller {}
+    var reader = new Reader(new Principal("reader", role), "1", ownsTheMachine);
+    Node survivor = cluster.nodes().getFirst();
+    return readers
+        .choresOf(survivor)
+        .feeds()
+        .changes(
+            FeedRequest.newBuilder().setAfter(Wire.version(TxId.ZERO)).build(),
+            new FeedLine(cluster, survivor, reader));
+  }
+
+  /** Returns how far the pages led. */
+  private TxId readUntilRefused(Feed<FeedPage> feed) {
+    TxId through = TxId.ZERO;
+    for (int pages = 0; pages < 100; pages++) {
+      var page = feed.next();
+      assertThat(world.runUntil(page::isDone, ofSeconds(10))).isTrue();
+      if (page.isCompletedExceptionally()) {
+        assertThat(page.exceptionNow()).hasMessageContaining("has not caught up");
+        return through;
+      }
+      through = Wire.txId(page.join().orElseThrow().getThrough());
+    }
+    throw new AssertionError("the feed stays open");
   }
 }

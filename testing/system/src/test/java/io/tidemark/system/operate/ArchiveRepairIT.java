@@ -220,6 +220,7 @@ class ArchiveRepairIT {
       notes.client().write(Write.put("notes", Bytes.utf8("lost"), Notes.noise(0)));
       notes.outgrowTheLogOf(names, ROWS);
       shell.ok("tidemark put --dir c notes small still-there");
+      shell.ok("tidemark put --dir c sound key saved");
       cluster.process(names.getFirst()).stop();
       for (Path file : valueFiles(notes, names.getFirst())) {
         Files.delete(file);
@@ -234,6 +235,7 @@ class ArchiveRepairIT {
       assertThat(shell.run("tidemark get --dir c notes small").output()).contains("still-there");
       assertThat(shell.run("tidemark get --dir c notes lost --timeout 1").output())
           .contains("UNAVAILABLE");
+      assertThat(shell.ok("tidemark scan --dir c --limit 0 --json sound")).contains("c2F2ZWQ=");
     }
   }
 
