@@ -8,12 +8,12 @@ Kind: security. State: fixed.
 
 **Cause.** A history was pinned at the first greeting, before anybody had vouched for the node.
 
-**Fix.** A client that began with no history holds its first one on trial, until some node's word counts. In that time `heads()` gives nothing to save, and a node that calls an earlier greeter revoked replaces the history.
-Forgetting at every revocation was rejected. A cluster that is founded again may revoke its old nodes, and a client that has seen their commits must still notice the loss.
+**Fix.** All that a node says of heads is set aside until its word has counted once on that session. A second opinion's is never taken. The client's own heads are still shown at once, since nodes that start cold wait only 2 s for them.
+That also keeps a client with true heads from following a revoked node into a restore that it claims. The incarnation and term of a revoked node are forgotten even if it has gone.
 
-**The same mistake elsewhere.** A client that had true heads followed a revoked node into a restore that it claimed, and reported a sound commit as lost. A node's answer that leads into another epoch now waits until that node's word counts.
-The heads are still shown at once, since nodes that start cold wait only 2 s for them.
+**A failed try.** Commit 407bf6c8 took the heads on trial, and forgot them if their node was later called revoked. Commit ab43e5c9 held back only an answer that led into another epoch. Within half an hour a second tester (a model) found four holes.
+The trial missed second opinions, a revoked node of the same history, and one that had gone. Worst, the held message's key was dropped, so after a sound recovery no signed head of that session could be verified. One rule for everything replaced both.
 
-**Test.** `SchedulingTest.aNewClientDoesNotKeepTheHistoryOfARevokedNodeThatGreetsFirst` and `aClientFollowsARecoveryOnlyOnTheWordOfANodeThatIsVouchedFor` were seen to fail without the fix.
+**Test.** In `SchedulingTest`: `aNewClientDoesNotKeepTheHistoryOfARevokedNodeThatGreetsFirst`, `aClientFollowsARecoveryOnlyOnTheWordOfANodeThatIsVouchedFor`, `aRevokedSecondOpinionPinsNoHistory` and `aHeadThatCameBeforeItsNodeWasVouchedForIsKeptOnlyOnceItIs`. Each was seen to fail without its fix.
 
 **Cost.** None.

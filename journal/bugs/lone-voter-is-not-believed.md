@@ -9,6 +9,7 @@ Kind: crash or hang. State: partly fixed.
 **Cause.** The [check for revoked nodes](clients-trust-a-revoked-node.md) took three members to mean that a commit needs two of them. It counted non-voters too.
 
 **Fix.** A greeting now says which members do not vote, and a client that has heard of a lone voter from a node in good standing asks for no second word. The command also knows the voters from the cluster's folder, and passes that on with `oneVoter()`.
+A second tester (a model) found that an idle client missed the change, so each greeting now counts at once as a word for the other nodes.
 
 **What remains.** A new client that has only three addresses is still refused, and its error now says to give one. Believing the node's own claim is the old bug, as a revoked node says just the same.
 A proof would need the former voters' or the authority's signature. A failover after a region's loss has no former voters, and a founder that was once alone could replay such a proof after its revocation. That was not built.

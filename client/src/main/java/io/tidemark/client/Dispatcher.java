@@ -138,7 +138,7 @@ final class Dispatcher {
   }
 
   KeptHeads heads() {
-    return keeper.believed();
+    return keeper.kept();
   }
 
   OwnWrites ownWrites() {

@@ -39,7 +39,7 @@ final class HeadExchange {
   private List<CarriedHead> shown = List.of();
   private Optional<Epoch> shownIn = Optional.empty();
   private boolean awaitsAnswer;
-  private @Nullable HeadsChecked unheeded;
+  private ServerMessage.@Nullable Builder setAside = ServerMessage.newBuilder();
   private @Nullable TidemarkException refusal;
   private List<CarriedHead> confirmed = List.of();
   private @Nullable Epoch confirmedIn;
@@ -92,36 +92,45 @@ final class HeadExchange {
   /**
    * Call it before the message's replies are passed on, so that a commit is kept once it is told.
    *
-   * @param isBelieved until this holds, the node cannot lead the client into another epoch
+   * @param isBelievedNow until this has held once, all that the node says of heads is set aside
    */
-  void receive(ServerMessage message, BooleanSupplier isBelieved) {
+  void receive(ServerMessage message, BooleanSupplier isBelievedNow) {
+    ServerMessage.Builder earlier = setAside;
+    if (earlier == null) {
+      heed(message, newestCommitted(message));
+      return;
+    }
     if (message.hasHeadsChecked()) {
-      unheeded = message.getHeadsChecked();
+      earlier.setHeadsChecked(message.getHeadsChecked());
     }
-    HeadsChecked answer = unheeded;
-    if (answer != null) {
-      if (leadsElsewhere(answer) && !isBelieved.getAsBoolean()) {
-        return;
-      }
-      unheeded = null;
-      if (answer.getNumber() == number) {
-        answered(answer);
-      }
+    // A node sends each of these only when it changes, and merging passes over the empty ones.
+    earlier.mergeFrom(
+        ServerMessage.newBuilder()
+            .setHead(message.getHead())
+            .setSignedHead(message.getSignedHead())
+            .setHeadKey(message.getHeadKey())
+            .build());
+    if (isBelievedNow.getAsBoolean()) {
+      setAside = null;
+      heed(earlier.build(), newestCommitted(message));
+    } else if (earlier.getHeadsChecked().hasFailure()) {
+      heed(
+          ServerMessage.newBuilder().setHeadsChecked(earlier.getHeadsChecked()).build(), TxId.ZERO);
+      earlier.clearHeadsChecked();
     }
-    take(message.getHead(), newestCommitted(message));
+  }
+
+  private void heed(ServerMessage message, TxId calledCommitted) {
+    if (message.hasHeadsChecked() && message.getHeadsChecked().getNumber() == number) {
+      answered(message.getHeadsChecked());
+    }
+    take(message.getHead(), calledCommitted);
     if (!message.getSignedHead().isEmpty()) {
       keyLine = message.getHeadKey().isEmpty() ? keyLine : message.getHeadKey();
       CarriedHead signed = SignedHeadCache.read(message.getSignedHead(), keyLine);
       noticeEpoch(signed.head().epoch());
       keeper.addSigned(signed, confirmed);
     }
-  }
-
-  private boolean leadsElsewhere(HeadsChecked answer) {
-    KeptHeads kept = keeper.kept();
-    return !answer.getEpoch().isEmpty()
-        && kept.epoch().isPresent()
-        && !kept.isInUse(Epoch.parse(answer.getEpoch()));
   }
 
   /** Takes the head of a page that has come beside the session. */

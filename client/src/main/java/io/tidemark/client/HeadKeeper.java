@@ -25,11 +25,7 @@ final class HeadKeeper {
   private static final System.Logger LOG = System.getLogger(TidemarkClient.class.getName());
 
   private final Consumer<HistoryBreak> onBreak;
-  private final KeptHeads given;
   private volatile State state;
-
-  /** Whether the client began with no history, and has yet to believe a node. */
-  private volatile boolean isOnTrial;
 
   /**
    * Nearly every reply brings an unsigned head that only replaces the one before it. So the newest
@@ -42,29 +38,8 @@ final class HeadKeeper {
   }
 
   HeadKeeper(KeptHeads kept, Consumer<HistoryBreak> onBreak) {
-    given = kept;
     state = new State(kept);
-    isOnTrial = kept.epoch().isEmpty();
     this.onBreak = onBreak;
-  }
-
-  /** A node's word counts, so what the client has heard so far is kept for good. */
-  void believe() {
-    if (isOnTrial) {
-      isOnTrial = false;
-    }
-  }
-
-  /** What a caller may save. Any thread may ask. */
-  KeptHeads believed() {
-    return isOnTrial ? given : kept();
-  }
-
-  /** A node that greeted earlier is revoked, so a history that nobody has vouched for gives way. */
-  void makeWayFor(String history) {
-    if (isOnTrial && !history.isEmpty() && !kept().pins(new HistoryId(history))) {
-      state = new State(given);
-    }
   }
 
   /** Any thread may ask. */

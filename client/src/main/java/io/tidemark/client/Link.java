@@ -172,6 +172,10 @@ final class Link implements Environment.Listener {
     return lastSerial;
   }
 
+  void forgetLastNode() {
+    lastSerial = "";
+  }
+
   long incarnation() {
     return incarnation;
   }

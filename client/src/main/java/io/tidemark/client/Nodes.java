@@ -23,7 +23,6 @@ final class Nodes {
       TidemarkException.unavailable("the node's certificate is revoked");
 
   private final RevokedNodes revoked = new RevokedNodes();
-  private final HeadKeeper keeper;
   private final boolean discovers;
   private final long leastIncarnation;
   private final BiFunction<String, @Nullable URI, Link> newLink;
@@ -39,8 +38,7 @@ final class Nodes {
   private String formerLeader = "";
   private String leader = "";
 
-  Nodes(Settings settings, HeadKeeper keeper, BiFunction<String, @Nullable URI, Link> newLink) {
-    this.keeper = keeper;
+  Nodes(Settings settings, BiFunction<String, @Nullable URI, Link> newLink) {
     this.newLink = newLink;
     discovers = !settings.seeds().isEmpty();
     clusterId = settings.clusterId();
@@ -137,10 +135,6 @@ final class Nodes {
     if (welcome.getIncarnation() < leastIncarnation) {
       throw TidemarkException.forbidden(LEFT_OVER + "; stop it");
     }
-    if (links.stream()
-        .anyMatch(link -> welcome.getRevokedSerialsList().contains(link.lastSerial()))) {
-      keeper.makeWayFor(welcome.getHistory());
-    }
     greeter.exchange().heads.welcome(welcome);
     leaveRevoked(greeter, welcome);
   }
@@ -150,9 +144,11 @@ final class Nodes {
     revoked.heard(greeter.serial(), welcome.getRevokedSerialsList());
     List<Link> others =
         links.stream().filter(link -> link.isConnected() && !link.equals(greeter)).toList();
-    List<Link> shutOut = others.stream().filter(link -> revoked.contains(link.serial())).toList();
+    List<Link> shutOut =
+        links.stream().filter(link -> revoked.contains(link.lastSerial())).toList();
     if (!shutOut.isEmpty()) {
-      shutOut.forEach(link -> link.drop(REVOKED));
+      shutOut.forEach(Link::forgetLastNode);
+      shutOut.stream().filter(others::contains).forEach(link -> link.drop(REVOKED));
       incarnation = 0;
       term = -1;
       leader = "";

@@ -61,10 +61,9 @@ final class Scheduler implements Link.Owner {
     nodes =
         new Nodes(
             settings,
-            keeper,
             (name, url) -> new Link(name, url, environment, alarm, lateness, keeper, this));
     secondOpinions = new SecondOpinions(settings, environment, alarm, nodes, keeper, this);
-    standings = new Standings(settings, nodes, secondOpinions, keeper, alarm);
+    standings = new Standings(settings, nodes, secondOpinions, alarm);
     balancer =
         new Balancer(
             nodes, secondOpinions, settings.region(), alarm, lateness, environment.random());

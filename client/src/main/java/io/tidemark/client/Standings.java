@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -41,6 +42,9 @@ final class Standings {
     long goodUntilNanos;
     long lookAtNanos;
 
+    /** It said so while another vouched for it. */
+    boolean isOnlyVoter;
+
     Standing(String serial) {
       this.serial = serial;
     }
@@ -48,7 +52,6 @@ final class Standings {
 
   private final Nodes nodes;
   private final SecondOpinions secondOpinions;
-  private final HeadKeeper keeper;
   private final Alarm alarm;
   private final boolean runsTheCluster;
   private final Map<Link, Standing> byLink = new HashMap<>();
@@ -58,13 +61,7 @@ final class Standings {
    */
   private boolean expectsOthers;
 
-  Standings(
-      Settings settings,
-      Nodes nodes,
-      SecondOpinions secondOpinions,
-      HeadKeeper keeper,
-      Alarm alarm) {
-    this.keeper = keeper;
+  Standings(Settings settings, Nodes nodes, SecondOpinions secondOpinions, Alarm alarm) {
     this.nodes = nodes;
     this.secondOpinions = secondOpinions;
     this.alarm = alarm;
@@ -84,17 +81,21 @@ final class Standings {
     }
     standing.welcome = welcome;
     standing.lookAtNanos = 0;
-    if (believes(link, false)) {
-      keeper.believe();
-    }
+    others(link, standing)
+        .filter(Link::isConnected)
+        .map(byLink::get)
+        .filter(Objects::nonNull)
+        .forEach(other -> extend(other, alarm.now()));
+    standing.isOnlyVoter &= voters(welcome) == 1;
+    hearOthers(link, standing);
   }
 
   /** Those who run the cluster also take a lone node's word once they have asked it something. */
   boolean believes(Link link, boolean wasAsked) {
     Standing standing = byLink.get(link);
-    return (standing != null && isGood(link, standing))
-        || !expectsOthers
-        || (runsTheCluster && wasAsked);
+    return !expectsOthers
+        || (runsTheCluster && wasAsked)
+        || (standing != null && isGood(link, standing));
   }
 
   /** Call it before sending the node anything. */
@@ -126,22 +127,21 @@ final class Standings {
         runsTheCluster
             ? !reply.hasWrite() && !operation.readsUnderALease()
             : reply.hasStatus() && !operation.opensAFeed();
-    if (needsNoSecondWord && reply.hasStatus()) {
+    if (needsNoSecondWord) {
       return;
     }
-    if (!needsNoSecondWord && expectsOthers && !believes(link, false)) {
+    if (!believes(link, false)) {
       throw new TidemarkException(
           reply.hasWrite() ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           link.name()
               + " may be revoked: no other node answers, and it shows no head that another has"
               + " signed in the last minute by this machine's clock. If it is the cluster's only voter, give no other address");
     }
-    keeper.believe();
   }
 
   /** An environment that has no certificates has no revocations. */
   private boolean isGood(Link link, Standing standing) {
-    if (nanosLeft(standing) > 0 || standing.serial.isEmpty()) {
+    if (nanosLeft(standing) > 0 || standing.isOnlyVoter || standing.serial.isEmpty()) {
       return true;
     }
     hearOthers(link, standing);
@@ -171,15 +171,17 @@ final class Standings {
   private void extend(Standing standing, long vouchedAtNanos) {
     standing.goodUntilNanos = Math.max(standing.goodUntilNanos, vouchedAtNanos + LIFE.toNanos());
     if (nanosLeft(standing) > 0) {
+      standing.isOnlyVoter = voters(standing.welcome) == 1;
       // A node of release 0.2.0 names no history, and can show no head.
       expectsOthers =
           standing.welcome.getReplicasCount() >= LEAST_NODES
-              && standing.welcome.getReplicasList().stream()
-                      .filter(each -> !each.getNonVoter())
-                      .count()
-                  > 1
+              && voters(standing.welcome) > 1
               && (expectsOthers || !standing.welcome.getHistory().isEmpty());
     }
+  }
+
+  private static long voters(Welcome welcome) {
+    return welcome.getReplicasList().stream().filter(each -> !each.getNonVoter()).count();
   }
 
   private long nanosLeft(Standing standing) {

@@ -167,6 +167,7 @@ final class ModelCluster implements Environment {
     boolean balanced;
     boolean showsHeads = true;
     boolean votes = true;
+    String head = "";
     Optional<Epoch> epoch = Optional.empty();
     boolean refusesQuestions;
     int pings;
@@ -297,6 +298,7 @@ final class ModelCluster implements Environment {
               var checked = HeadsChecked.newBuilder().setNumber(message.getHeads().getNumber());
               push(
                   ServerMessage.newBuilder()
+                      .setHead(node.head)
                       .setHeadsChecked(checked.setEpoch(node.epoch.get().toString())));
             }
             message.getRequestsList().forEach(this::serve);

@@ -727,6 +727,7 @@ class SchedulingTest {
   void aNewClientDoesNotKeepTheHistoryOfARevokedNodeThatGreetsFirst(boolean isOffSince) {
     Node rogue = near.getFirst();
     rogue.epoch = Optional.of(epoch(2));
+    rogue.incarnation = 7;
     List<Node> sound = List.of(leader, far, near.getLast());
     for (Node node : sound) {
       node.epoch = Optional.of(epoch(1));
@@ -909,6 +910,53 @@ class SchedulingTest {
     cluster.run(120_000);
 
     assertThat(writes()).isTrue();
+  }
+
+  @Test
+  void soDoesOneThatWasIdleWhileTheOthersLostTheirVotes() {
+    client = cluster.client().build();
+    cluster.run(120_000);
+    List<Node> nonVoters = leaveOneVoter();
+    leader.reset();
+    cluster.run(1000);
+    nonVoters.forEach(node -> node.votes = true); // The last to greet has not heard of it yet.
+    far.reset();
+    cluster.run(1000);
+    nonVoters.forEach(Node::kill);
+    cluster.run(120_000);
+
+    assertThat(writes()).isTrue();
+  }
+
+  @Test
+  void aRevokedSecondOpinionPinsNoHistory() {
+    Node rogue = near.getFirst();
+    rogue.epoch = Optional.of(epoch(2));
+    for (Node node : List.of(leader, far)) {
+      node.epoch = Optional.of(epoch(1));
+      node.revoked = List.of(rogue.name);
+    }
+    var builder = TidemarkClient.builder().environment(cluster).node(leader.name, leader.url);
+    client = builder.secondOpinion(rogue.url).secondOpinion(far.url).build();
+
+    assertThat(writes()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHeadThatCameBeforeItsNodeWasVouchedForIsKeptOnlyOnceItIs(boolean isRevoked) {
+    Node first = near.getFirst();
+    first.epoch = Optional.of(epoch(1));
+    first.head = KeptHeadsTest.head(epoch(1), "3.24").token();
+    for (Node node : List.of(leader, far, near.getLast())) {
+      node.epoch = first.epoch;
+      node.revoked = isRevoked ? List.of(first.name) : List.of();
+    }
+    near.getLast().kill();
+    client = cluster.client().build();
+
+    assertThat(writes()).isTrue();
+    assertThat(client.heads().committed().equals(new TxId(3, 24))).isNotEqualTo(isRevoked);
   }
 
   @Test
