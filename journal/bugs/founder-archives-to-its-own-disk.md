@@ -11,6 +11,6 @@ Kind: loss. State: fixed.
 **Fix.** At first a majority had to reach a new archive. Now [one founder begins it, once](../archive-identity.md#the-identity), and any other node without the mount takes it to be down.
 If that founder lacks the mount, the others keep their logs and say why, and nothing retires or passes `sync`.
 
-**What is left.** A cluster of one has nobody to compare with. Making the operator create the folder would not help, as the same empty mount point takes a `mkdir` too.
+A cluster of one has nobody to compare with, and [looks at its disks](lone-voter-archives-to-its-own-disk.md). Making the operator create the folder would not help, as the same empty mount point takes a `mkdir` too.
 
 **Test.** `ArchiveAccessTest.onlyTheFounderWithThePermitBeginsAnArchiveAndOnlyOnce` and `UnbrokenLogTest.nothingRetiresToAPlaceThatOnlyTheLeaderOfSeveralHasReached`.

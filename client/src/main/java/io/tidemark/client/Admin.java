@@ -166,12 +166,17 @@ public final class Admin {
 
   /**
    * Declares this restored cluster to be the real one. It then writes to its parent's archive, and
-   * the parent stops. It can be repeated.
+   * the parent stops. It is refused unless each of the parent's nodes confirms that it has stopped.
+   * It can be repeated.
    */
   public String takeOverArchive() {
-    return command(
-        Route.LEADER,
-        Request.newBuilder().setArchiveTakeOver(ArchiveTakeOverRequest.getDefaultInstance()));
+    return takeOverArchive(false);
+  }
+
+  /** The same. With {@code true} you vouch that the parent's nodes are off for good. */
+  public String takeOverArchive(boolean areOldNodesStopped) {
+    var takeOver = ArchiveTakeOverRequest.newBuilder().setOldNodesStopped(areOldNodesStopped);
+    return command(Route.LEADER, Request.newBuilder().setArchiveTakeOver(takeOver));
   }
 
   /**
@@ -317,8 +322,7 @@ public final class Admin {
   }
 
   private String command(Route route, Request.Builder request) {
-    return dispatcher.call(
-        new Query<>(route, request, (reply, from) -> reply.getAdmin().getMessage()));
+    return dispatcher.call(new AdminCommand(route, request));
   }
 
   private static Query<NodeStatus> statusOf(Route route) {

@@ -40,6 +40,8 @@ public final class ExportCommand extends ClientCommand {
   /** What a run may leave if it is stopped before its first note of progress. */
   private static final Set<String> LEFTOVERS = Set.of(Export.LOCK, Export.PROGRESS + ".new");
 
+  private static final String DAMAGED = "The export is damaged:";
+
   @Parameters(paramLabel = "FOLDER")
   Path folder = Path.of("");
 
@@ -89,14 +91,16 @@ public final class ExportCommand extends ClientCommand {
               : folder + " holds no export, as it has no " + Manifest.FILE);
     }
     if (!isFinished) {
-      return conclude(export(), List.of());
+      Exit exit = conclude(export(), List.of());
+      copyRevocations();
+      return exit;
     }
     Manifest manifest;
     try {
       manifest = Manifest.read(folder);
     } catch (Manifest.Damaged e) {
       List<String> faults = List.of(String.valueOf(e.getMessage()));
-      print(Map.of("faults", faults), () -> describe(faults));
+      print(Map.of("faults", faults), () -> describe(DAMAGED, faults));
       return Exit.UNHEALTHY;
     }
     if (!check) {
@@ -186,6 +190,7 @@ public final class ExportCommand extends ClientCommand {
     List<String> faults = new ArrayList<>(faultsOfFiles);
     Signers signers = signatures.signers(caFile());
     Provenance signed = null;
+    boolean isSignerRevoked = false;
     try {
       if (namesCluster() || signatures.namesAuthority()) {
         signers.requireOwn(manifest.scope().cluster());
@@ -195,8 +200,10 @@ public final class ExportCommand extends ClientCommand {
               ? null
               : manifest.provenanceIn(folder, signers.about(manifest.scope().cluster()));
     } catch (IOException e) {
+      isSignerRevoked = e instanceof Signers.RevokedSignerException;
       faults.add(Manifest.FILE + ": " + e.getMessage());
     }
+    String heading = isSignerRevoked ? "The export's signer is revoked:" : DAMAGED;
     if (faults.isEmpty() && !printsJson()) {
       remark(Provenance.describe(signed, manifest.scope().cluster()));
     }
@@ -219,12 +226,12 @@ public final class ExportCommand extends ClientCommand {
                         summary.tables,
                         describe(summary.scope),
                         summary.sha256)
-                : describe(faults));
+                : describe(heading, faults));
     return faults.isEmpty() ? Exit.OK : Exit.UNHEALTHY;
   }
 
-  private static String describe(List<String> faults) {
-    return Stream.concat(Stream.of("The export is damaged:"), faults.stream().map(Text::printable))
+  private static String describe(String heading, List<String> faults) {
+    return Stream.concat(Stream.of(heading), faults.stream().map(Text::printable))
         .collect(Collectors.joining(System.lineSeparator()));
   }
 

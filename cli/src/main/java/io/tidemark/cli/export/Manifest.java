@@ -126,7 +126,7 @@ record Manifest(int format, Scope scope, List<TableFile> tables) {
       if (found.rows() != null && !found.rows().equals(chainIn(folder).hex())) {
         throw new IOException("its rows are not those that the nodes have read");
       }
-      signers.noteSeen(statement);
+      signers.noteSeen(found, statement);
       return found;
     }
   }

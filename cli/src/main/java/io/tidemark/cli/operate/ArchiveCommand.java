@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The verbs of the archive. */
@@ -34,9 +35,11 @@ public final class ArchiveCommand {
           "Declare a restored cluster to be the real one. It then writes to its parent's archive,"
               + " later restores follow it, and the parent stops.")
   static final class TakeOver extends ClientCommand {
+    @Mixin OldNodesOption oldNodes = new OldNodesOption();
+
     @Override
     protected Exit run() throws IOException {
-      var done = new Done(client().admin().takeOverArchive());
+      var done = new Done(client().admin().takeOverArchive(oldNodes.areStopped));
       print(done, done::message);
       return Exit.OK;
     }

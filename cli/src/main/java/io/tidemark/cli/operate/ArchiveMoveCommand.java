@@ -66,6 +66,12 @@ final class ArchiveMoveCommand extends ClientCommand {
       description = "Copy nothing, and give up the rows that have retired to the present archive.")
   boolean isLost;
 
+  @Option(
+      names = "--own-disk",
+      description =
+          "For a trial: a lone node may keep this archive on its own disk, and lose both together.")
+  boolean ownDisk;
+
   /** Why no node has answered, if none has. */
   private String silence = "";
 
@@ -114,8 +120,7 @@ final class ArchiveMoveCommand extends ClientCommand {
       for (NodeConfig node : configs) {
         ArchiveConfig before =
             node.archive() != null ? node.archive() : fresh.withKey(Path.of(ArchiveKey.FILE_NAME));
-        var after = new ArchiveConfig(url, before.key(), before.delay(), before.retention());
-        folder.write(node.withHistory(node.incarnation(), after));
+        folder.write(node.withHistory(node.incarnation(), before.at(url, ownDisk)));
       }
       List<String> ready = nodes.stream().filter(this::hasNewUrl).map(NodeStatus::getNode).toList();
       List<String> toRestart =

@@ -32,6 +32,7 @@ public final class FoundCommand implements Callable<Integer> {
 
   @Mixin FolderOption folder = new FolderOption();
   @Mixin AdminOption admin = new AdminOption();
+  @Mixin OldNodesOption oldNodes = new OldNodesOption();
 
   @Option(
       names = "--timeout",
@@ -52,6 +53,7 @@ public final class FoundCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--timeout must be above 0, and at most 1,000,000 seconds");
     }
+    oldNodes.requireOnlyIf(takesOver);
     Inventory inventory = folder.cluster();
     ClusterFolder cluster = ClusterFolder.open(folder.path());
     if (takesOver
@@ -87,7 +89,8 @@ public final class FoundCommand implements Callable<Integer> {
   }
 
   private void takeOver(Nodes nodes) {
-    var request = ArchiveTakeOverRequest.getDefaultInstance();
+    var request =
+        ArchiveTakeOverRequest.newBuilder().setOldNodesStopped(oldNodes.areStopped).build();
     System.out.println(
         nodes.stub(nodes.awaitLeader(), timeout()).archiveTakeOver(request).getMessage());
   }

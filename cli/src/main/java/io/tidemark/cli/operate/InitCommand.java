@@ -65,6 +65,12 @@ public final class InitCommand implements Callable<Integer> {
   @Nullable URI archive;
 
   @Option(
+      names = "--own-disk",
+      description =
+          "For a trial: a lone node may keep this archive on its own disk, and lose both together.")
+  boolean ownDisk;
+
+  @Option(
       names = "--no-archive",
       description = "Do without an archive. A cluster on several machines needs this or --archive.")
   boolean noArchive;
@@ -135,6 +141,9 @@ public final class InitCommand implements Callable<Integer> {
     List<NodeConfig> old = from == null ? List.of() : votersOf(ClusterFolder.open(from));
     if (regions.isEmpty() && old.isEmpty()) {
       throw new IllegalArgumentException("name each region's machines, such as east=e1,e2,e3");
+    }
+    if (ownDisk && archiveAfter(old) == null) {
+      throw new IllegalArgumentException("--own-disk needs --archive file:///FOLDER");
     }
     if (!noArchive && !old.isEmpty() && old.getFirst().archive() != null) {
       requireOldArchiveKey();
@@ -298,7 +307,10 @@ public final class InitCommand implements Callable<Integer> {
   private ParentCluster describeParent(List<NodeConfig> old) throws IOException {
     KeptHeads heads = HeadFile.keptFor(old.getFirst().cluster(), oldFolder());
     return new ParentCluster(
-        old.getFirst().members().stream().map(member -> member.peer().toString()).toList(),
+        old.getFirst().incarnation(),
+        ClusterFolder.open(oldFolder()).configs().stream()
+            .map(node -> node.self().peer().toString())
+            .toList(),
         heads.committed(),
         heads.epoch().map(Epoch::firstTerm).orElse(0L));
   }
@@ -314,10 +326,8 @@ public final class InitCommand implements Callable<Integer> {
   private @Nullable ArchiveConfig archiveAfter(List<NodeConfig> old) {
     ArchiveConfig before = old.isEmpty() ? null : old.getFirst().archive();
     if (archive == null) {
-      return noArchive ? null : before;
+      return noArchive || before == null ? null : before.at(before.url(), ownDisk);
     }
-    return before == null
-        ? new ArchiveConfig(archive, folder)
-        : new ArchiveConfig(archive, folder, before.delay(), before.retention());
+    return (before == null ? new ArchiveConfig(archive, folder) : before).at(archive, ownDisk);
   }
 }

@@ -11,12 +11,15 @@ import io.tidemark.api.Role;
 import io.tidemark.cli.operate.Register.Entry;
 import io.tidemark.cli.operate.Register.State;
 import io.tidemark.log.NodeId;
+import io.tidemark.server.archive.ParentCluster;
+import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.placement.AddressBook;
+import io.tidemark.server.provenance.Signers;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.RevokeRequest;
@@ -204,6 +207,22 @@ final class MemberFiles {
       }
     }
     folder.writeAll(List.copyOf(configs.values()), inventory.roundTripsMs());
+    for (String note : List.of(ParentCluster.FILE, SeenArchive.PARENTS, Signers.FORMER)) {
+      share(note);
+    }
+  }
+
+  /** Any node may come to take the archive over, and then needs what the founders were told. */
+  private void share(String note) throws IOException {
+    for (String holder : inventory.names()) {
+      Path source = folder.configFile(holder).resolveSibling(note);
+      for (String name : configs.keySet()) {
+        Path copy = folder.configFile(name).resolveSibling(note);
+        if (Files.exists(source) && Files.notExists(copy)) {
+          Files.copy(source, copy);
+        }
+      }
+    }
   }
 
   private @Nullable Path archiveKey(NodeConfig config) {
@@ -222,13 +241,7 @@ final class MemberFiles {
         .withData(renamed(model.data(), name))
         .withHistory(
             model.incarnation(),
-            archive == null
-                ? null
-                : new ArchiveConfig(
-                    archive.url(),
-                    renamed(archive.key(), name),
-                    archive.delay(),
-                    archive.retention()));
+            archive == null ? null : archive.withKey(renamed(archive.key(), name)));
   }
 
   /** A path of the model's, with the other node's name wherever {@code init} put the model's. */

@@ -156,10 +156,12 @@ public final class RestoreCommand implements Callable<Integer> {
     LoopbackOrder order = LoopbackOrder.around(files.getLast());
     order.withdraw();
     try {
-      Hindsight since =
-          noted.plus(succession.check(files.getLast(), config, archive, signers(config)));
+      Hindsight archived = succession.check(files.getLast(), config, archive, signers(config));
+      Hindsight since = noted.plus(archived);
       Restoration done =
-          archive == null ? fromBackup(config, since) : fromArchive(archive, config, since);
+          archive == null
+              ? fromBackup(config, since, signers(config).knowingRevoked(archived.distrusted()))
+              : fromArchive(archive, config, since);
       String source = archive == null ? files.getFirst().toString() : archive.toString();
       new ActsFile(new FileDisk(config.data()))
           .leave(
@@ -171,7 +173,9 @@ public final class RestoreCommand implements Callable<Integer> {
                   "unsigned",
                   String.valueOf(signatures.takesUnsigned()),
                   "take_over",
-                  String.valueOf(succession.takesOver)),
+                  String.valueOf(succession.takesOver),
+                  "old_nodes_stopped",
+                  String.valueOf(succession.oldNodes.areStopped)),
               "restored through " + done.restored());
       String next =
           order.write(new FoundingOrder.Restore(config.name(), done.position(), done.parent()));
@@ -216,9 +220,9 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restoration fromBackup(NodeConfig config, Hindsight since) throws IOException {
+  private Restoration fromBackup(NodeConfig config, Hindsight since, Signers signers)
+      throws IOException {
     keys.lookBeside(config.tls().ca());
-    Signers signers = signers(config);
     // A successor takes any cluster's backup of 0.1.0, which is what a forger would claim to have.
     boolean mustBeOwn =
         config.incarnation() > 0 && signers.hasAlwaysSigned() && !signatures.takesUnsigned();

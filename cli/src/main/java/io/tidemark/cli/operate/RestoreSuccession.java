@@ -3,6 +3,8 @@ package io.tidemark.cli.operate;
 import io.tidemark.api.Bytes;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.Heir;
+import io.tidemark.server.archive.OldNodes;
+import io.tidemark.server.archive.ParentCluster;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.archive.Succession;
 import io.tidemark.server.archive.UnsignedRevocations;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -46,6 +49,8 @@ final class RestoreSuccession {
               + " applied, and it cannot stop the old cluster.")
   boolean isOldArchiveLost;
 
+  @Mixin OldNodesOption oldNodes = new OldNodesOption();
+
   /** The places of the parent's archive that have been reached. */
   private final Set<URI> parents = new LinkedHashSet<>();
 
@@ -58,6 +63,7 @@ final class RestoreSuccession {
    */
   Hindsight check(Path configFile, NodeConfig config, @Nullable URI source, Signers signers)
       throws IOException {
+    oldNodes.requireOnlyIf(takesOver);
     ArchiveConfig own = config.archive();
     if (own == null || config.incarnation() == 0) {
       if (takesOver) {
@@ -89,7 +95,7 @@ final class RestoreSuccession {
     places.addAll(parents);
     Hindsight known = Hindsight.NONE;
     for (URI place : places) {
-      known = known.plus(heir.visit(place, archive -> read(archive, config, signers)));
+      known = known.plus(heir.visit(place, archive -> read(archive, configFile, config, signers)));
     }
     return known;
   }
@@ -111,10 +117,15 @@ final class RestoreSuccession {
     }
   }
 
-  private Hindsight read(Archive archive, NodeConfig config, Signers signers) throws IOException {
+  private Hindsight read(Archive archive, Path configFile, NodeConfig config, Signers signers)
+      throws IOException {
     Succession succession = Succession.of(archive);
     if (takesOver) {
       succession.requireMayTakeOver();
+      if (!oldNodes.areStopped) {
+        new OldNodes(ParentCluster.beside(configFile), config.members())
+            .requireNoneCanRun(succession);
+      }
     }
     Restoration.requireSuccessor(config, succession.highestTermInUse());
     Map<Bytes, Bytes> revoked = archive.revocations();

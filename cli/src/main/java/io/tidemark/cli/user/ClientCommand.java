@@ -192,17 +192,17 @@ public abstract class ClientCommand implements Callable<Integer> {
           client().scan(Table.REVOKED.name(), KeyRange.ALL, View.COMMITTED).stream().toList();
       List<String> keys = rows.stream().map(row -> row.key().asUtf8()).toList();
       // A later incarnation has revoked this folder's own nodes.
-      if (!ClusterFolder.notedIn(folder).containsAll(keys)
-          && client().admin().status().getIncarnation()
-              == connection.folder.cluster().incarnation()) {
+      if (client().admin().status().getIncarnation() == connection.folder.cluster().incarnation()) {
         // A restore revokes all of its parent's nodes, with no suspicion of what they signed.
         SignatureRecord.beside(Path.of(connection.folder.cluster().ca()))
-            .noteRevoked(
+            .noteAllRevoked(
                 rows.stream()
                     .filter(row -> !row.value().equals(Hindsight.BY_RESTORE))
                     .map(row -> row.key().asUtf8())
                     .toList());
-        ClusterFolder.noteRevoked(folder, keys);
+        if (!ClusterFolder.notedIn(folder).containsAll(keys)) {
+          ClusterFolder.noteRevoked(folder, keys);
+        }
       }
     } catch (IOException | TidemarkException e) {
       if (!json) {

@@ -73,7 +73,7 @@ public interface ArchiveService extends AutoCloseable {
   String waive();
 
   /** Makes this restored cluster the one that writes to the archive, which stops its parent. */
-  CompletableFuture<String> takeOver();
+  CompletableFuture<String> takeOver(boolean areOldNodesStopped);
 
   /** The committed log from as far back as this node or the archive has it. */
   default LogReader log(Supplier<TermHistory> terms) {

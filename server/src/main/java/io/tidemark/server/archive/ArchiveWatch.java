@@ -37,8 +37,14 @@ final class ArchiveWatch {
 
   private record Look(@Nullable Use use, ArchiveEvidence evidence, long nanos) {}
 
-  /** Why the node was stopped, and by which URL's archive. Release 0.3.0 noted no URL. */
+  /**
+   * Why the node was stopped, and by which URL's archive. Release 0.3.0 noted no URL.
+   *
+   * @param url {@link #NO_PLACE} if this node's archive has yet to show the take-over
+   */
   private record StopNote(String reason, String url) {
+    static final String NO_PLACE = "-";
+
     static StopNote parse(String text) {
       String[] lines = text.split("\n", 2);
       return new StopNote(lines[0], lines.length == 1 ? "" : lines[1]);
@@ -67,8 +73,10 @@ final class ArchiveWatch {
   private volatile boolean isWaived;
   private volatile boolean isDeclaredReal;
 
-  /** Where the archive is now, and so where the undoing of a dismissal would show. */
-  private volatile String presentUrl;
+  private volatile boolean hasNotedStop;
+
+  /** A place that has never shown the take-over may be a copy, and cannot show its undoing. */
+  private boolean isOnlyTold;
 
   /** A successor's own word that it has taken over, which it repeats while it runs. */
   private final AtomicReference<@Nullable Look> dismissal = new AtomicReference<>();
@@ -81,7 +89,6 @@ final class ArchiveWatch {
   ArchiveWatch(Archive archive, URI url, ArchiveAccess access, Disk notes, LongSupplier nanoClock) {
     this.archive = archive;
     this.url = url.toString();
-    presentUrl = this.url;
     this.access = access;
     this.clock = nanoClock;
     bookmark = new Bookmark(notes, url);
@@ -91,7 +98,9 @@ final class ArchiveWatch {
         noted
             .ifSound()
             .orElse(new StopNote("another history had the archive at the last look", ""));
-    isStoppedElsewhere = !note.url.isEmpty() && !note.url.equals(this.url);
+    hasNotedStop = !noted.isAbsent();
+    isOnlyTold = note.url.equals(StopNote.NO_PLACE);
+    isStoppedElsewhere = !isOnlyTold && !note.url.isEmpty() && !note.url.equals(this.url);
     if (!noted.isAbsent()) {
       String reason = isStoppedElsewhere ? note.reasonElsewhere() : note.reason;
       latest = new Look(Use.STOPS, without(State.TAKEN_OVER, reason), 0);
@@ -104,11 +113,16 @@ final class ArchiveWatch {
    * @param checked how far this node has compared the archive with its log
    */
   void look(ArchiveAccess.Self self, TxId checked) throws IOException {
-    if (isStoppedElsewhere || keepsDismissal()) {
+    if (isStoppedElsewhere) {
       return;
     }
+    boolean isDismissed = keepsDismissal();
     try {
       Decision decision = access.decide(self);
+      if (decision.use() != Use.STOPS && (isDismissed || isOnlyTold)) {
+        return;
+      }
+      isOnlyTold = false;
       isDeclaredReal = decision.use() == Use.WRITES && access.isDeclaredReal();
       ArchiveEvidence found =
           switch (decision.use()) {
@@ -119,8 +133,9 @@ final class ArchiveWatch {
       publish(decision.use(), found);
       isWaived = false;
       if (decision.use() == Use.STOPS) {
-        stopNote.tryUpdate(new StopNote(decision.reason(), url));
+        note(new StopNote(decision.reason(), url));
       } else {
+        hasNotedStop = false;
         stopNote.delete();
       }
     } catch (IOException | RuntimeException e) {
@@ -132,23 +147,35 @@ final class ArchiveWatch {
     }
   }
 
-  /** Stops this node until the successor has fallen silent, and the archive shows no take-over. */
+  /**
+   * Stops this node until the successor has fallen silent, and the archive shows the take-over
+   * undone.
+   */
   void dismiss(String reason) {
     dismissal.set(new Look(Use.STOPS, without(State.TAKEN_OVER, reason), clock.getAsLong()));
   }
 
-  void noteMoveTo(URI place) {
-    presentUrl = place.toString();
+  /** Whether this node would still be stopped after a restart. */
+  boolean hasNotedStop() {
+    return hasNotedStop;
   }
 
-  /** Notes a dismissal as the archive's own word would be, and says whether it is still fresh. */
+  private void note(StopNote note) {
+    stopNote.tryUpdate(note);
+    hasNotedStop = !stopNote.read().isAbsent();
+  }
+
+  /** Notes a dismissal on the disk, and says whether it is still fresh. */
   private boolean keepsDismissal() {
     Look heard = dismissal.get();
     if (heard == null) {
       return false;
     }
-    publish(Use.STOPS, heard.evidence);
-    stopNote.tryUpdate(new StopNote(heard.evidence.detail(), presentUrl));
+    isOnlyTold |= latest.use != Use.STOPS;
+    if (isOnlyTold) {
+      publish(Use.STOPS, heard.evidence);
+      note(new StopNote(heard.evidence.detail(), StopNote.NO_PLACE));
+    }
     return clock.getAsLong() - heard.nanos <= FRESH_NANOS || !dismissal.compareAndSet(heard, null);
   }
 

@@ -171,7 +171,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
         forReaders
             .with(new ObjectSignatures(attestor, signers, forReaders.root(), true))
             .mending(this::mayMend, health::damaged);
-    ownDisk = new OwnDisk(settings.url(), config.data(), config.self().isOnLoopback());
+    ownDisk = new OwnDisk(config, settings);
     startedNanos = clock.getAsLong();
     this.engine = engine;
     Path folder = NewArchive.folderOf(config);
@@ -193,7 +193,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       }
     }
     jobs = jobsOf(cycle.writer());
-    takeOvers = new TakeOvers(config, settings, archive, watch, peers, inForce);
+    takeOvers = new TakeOvers(config, settings, archive, watch, peers, inForce, wake::release);
     tokens = peers.openCalls(Topic.ARCHIVE, (_, question) -> answer(question));
   }
 
@@ -489,7 +489,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   }
 
   @Override
-  public CompletableFuture<String> takeOver() {
+  public CompletableFuture<String> takeOver(boolean areOldNodesStopped) {
     ReplicaStatus replicaStatus = replicaStatus();
     replicaStatus.requireServing();
     if (config.incarnation() == 0) {
@@ -498,7 +498,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     }
     TxId mark = replicaStatus.terms().incarnation();
     var restored = new TxId(replicaStatus.terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
-    return CompletableFuture.supplyAsync(() -> takeOvers.takeOver(mark.term(), restored), threads)
+    return CompletableFuture.supplyAsync(
+            () -> takeOvers.takeOver(mark.term(), restored, areOldNodesStopped), threads)
         .whenComplete((_, _) -> wake.release());
   }
 

@@ -61,7 +61,7 @@ record NoArchive(LogReader local, AtomicReference<ArchiveEvidence> heard)
   }
 
   @Override
-  public CompletableFuture<String> takeOver() {
+  public CompletableFuture<String> takeOver(boolean areOldNodesStopped) {
     throw none();
   }
 

@@ -14,13 +14,15 @@ import java.util.Optional;
  * What a cluster's folder knew of it when {@code init --from} made a successor. It lies beside the
  * configuration of each of the successor's nodes.
  *
+ * @param incarnation its number
  * @param peers the addresses at which its nodes are told of a take-over
  * @param committed the last ID that a command in that folder had seen Committed
  * @param recoveryTerm the first term of that ID's epoch
  */
-public record ParentCluster(List<String> peers, TxId committed, long recoveryTerm) {
-  private static final String FILE = "parent.json";
-  private static final ParentCluster UNKNOWN = new ParentCluster(List.of(), TxId.ZERO, 0);
+public record ParentCluster(
+    long incarnation, List<String> peers, TxId committed, long recoveryTerm) {
+  public static final String FILE = "parent.json";
+  private static final ParentCluster UNKNOWN = new ParentCluster(0, List.of(), TxId.ZERO, 0);
 
   /** Reads the note beside any of a node's files. */
   public static ParentCluster beside(Path nodesFile) throws IOException {

@@ -25,7 +25,7 @@ public record SeenArchive(TxId reached, @Nullable URI url) {
   public static final String OWN = "archive.seen";
 
   /** The same of the parent, beside the configuration of each node of a successor. */
-  private static final String PARENTS = "parent-archive.seen";
+  public static final String PARENTS = "parent-archive.seen";
 
   /** Notes this in a cluster's folder, unless that has seen more. */
   public void noteIn(Path folder) throws IOException {

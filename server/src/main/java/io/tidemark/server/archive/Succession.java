@@ -98,11 +98,7 @@ public final class Succession {
     if (isRecorded(firstTerm)) {
       return;
     }
-    requireMayTakeOver();
-    if (takeOverBy(archive.incarnation()).filter(own -> own.firstTerm > firstTerm).isPresent()) {
-      throw new ConflictException(
-          "a later restore into this cluster's folder has taken the archive over");
-    }
+    requireMayTakeOver(firstTerm);
     KeyClaim.make(archive);
     // One that has archived here already was no rehearsal, and may have been the real one for long.
     byte[] content =
@@ -153,9 +149,41 @@ public final class Succession {
     }
   }
 
+  /**
+   * The same for the restore with this first term, which may have taken the archive over already.
+   */
+  void requireMayTakeOver(long firstTerm) throws IOException {
+    if (isRecorded(firstTerm)) {
+      return;
+    }
+    requireMayTakeOver();
+    if (takeOverBy(archive.incarnation()).filter(own -> own.firstTerm > firstTerm).isPresent()) {
+      throw new ConflictException(
+          "a later restore into this cluster's folder has taken the archive over");
+    }
+  }
+
   /** Records that the take-over is an operator's order, and not only a new archive's beginning. */
   public void declareReal(long firstTerm) throws IOException {
     ArchiveIdentity.add(archive, Kind.DECLARED, Long.toString(firstTerm), new byte[0]);
+  }
+
+  /** Whether {@link #declareReal} has been called for the restore with this first term. */
+  boolean isDeclaredReal(long firstTerm) {
+    return identity
+        .records()
+        .contains(
+            new ArchiveIdentity.Entry(
+                archive.incarnation(), Kind.DECLARED, Long.toString(firstTerm)));
+  }
+
+  /** The last incarnation but the archive's own that has taken it over, or else 0. */
+  long lastOtherOwner() {
+    return chain.stream()
+        .mapToLong(TakeOver::incarnation)
+        .filter(each -> each != archive.incarnation())
+        .max()
+        .orElse(0);
   }
 
   /** The last term in which a cluster that writes here was seen to have forked, or 0. */
@@ -311,7 +339,7 @@ public final class Succession {
   static final class ConflictException extends IOException {
     private static final long serialVersionUID = 1;
 
-    private ConflictException(String message) {
+    ConflictException(String message) {
       super(message);
     }
   }

@@ -1,6 +1,7 @@
 package io.tidemark.server.archive;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
@@ -37,23 +38,44 @@ final class TakeOvers {
       Archive archive,
       ArchiveWatch watch,
       Peers peers,
-      Revocations revocations) {
+      Revocations revocations,
+      Runnable lookNow) {
     this.config = config;
     this.heir = Heir.of(config, settings);
     this.archive = archive;
     this.watch = watch;
     this.peers = peers;
     this.revocations = revocations;
-    peers.dismissals().onTakeOver(watch::dismiss);
+    peers
+        .dismissals()
+        .onTakeOver(
+            reason -> {
+              watch.dismiss(reason);
+              lookNow.run();
+            });
+    peers.dismissals().report(watch::hasNotedStop, this::countMembers);
+  }
+
+  private int countMembers() {
+    var names = new HashSet<>(Set.of(config.name()));
+    peers.knownMachines().forEach(machine -> names.add(machine.name()));
+    return names.size();
   }
 
   /** Makes this restored cluster the real one. It waits for the archives, and says what it did. */
-  synchronized String takeOver(long firstTerm, TxId restored) {
+  synchronized String takeOver(long firstTerm, TxId restored, boolean areOldNodesStopped) {
+    boolean mayHaveEffect = false;
     try {
       Succession succession = Succession.of(archive);
       if (succession.isEmpty()) {
         throw ArchiveAccess.notThere();
       }
+      if (!areOldNodesStopped && !succession.isDeclaredReal(firstTerm)) {
+        succession.requireMayTakeOver(firstTerm);
+        new OldNodes(ParentCluster.beside(config.tls().ca()), config.members())
+            .stop(succession, peers::greet);
+      }
+      mayHaveEffect = true;
       succession.takeOver(firstTerm, restored, System.currentTimeMillis());
       succession.declareReal(firstTerm);
       String ofParent = tellParent(firstTerm, restored);
@@ -63,13 +85,18 @@ final class TakeOvers {
     } catch (Succession.ConflictException e) {
       throw TidemarkException.badRequest(ArchiveHealth.reasonOf(e));
     } catch (IOException e) {
-      throw TidemarkException.unavailable(
+      throw new TidemarkException(
+          mayHaveEffect ? ErrorCode.UNKNOWN : ErrorCode.UNAVAILABLE,
           "the take-over is not complete: " + ArchiveHealth.reasonOf(e));
     }
   }
 
   /** Records the take-over in the parent's archive too, if that is elsewhere. */
   private String tellParent(long firstTerm, TxId restored) throws IOException {
+    if (SeenArchive.ofParent(config.tls().ca()).isEmpty()) {
+      return "This node lacks the note of where the old cluster's archive is. If that is another"
+          + " place, it has not been told, and its latest revocations have not been read.";
+    }
     URI lastKnown = parentsOtherPlace().orElse(null);
     if (lastKnown != null) {
       try {
@@ -95,7 +122,10 @@ final class TakeOvers {
       ParentCluster.beside(config.tls().ca()).peers().stream()
           .map(Address::parse)
           .filter(address -> config.members().stream().noneMatch(own -> own.peer().equals(address)))
-          .forEach(peers::greet);
+          .forEach(
+              address -> {
+                var _ = peers.greet(address, true);
+              });
     }
   }
 
@@ -158,7 +188,6 @@ final class TakeOvers {
     try {
       URI place = later.findParent(heir.url());
       if (!place.equals(heir.url())) {
-        watch.noteMoveTo(place);
         heir.visit(place, moved -> Succession.of(moved).successor()).ifPresent(watch::dismiss);
       }
     } catch (IOException _) {

@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param key the file with the key that encrypts it
  * @param delay the longest that a commit waits before it is sent there
  * @param retention how far back a restore must be able to reach; null to keep everything
+ * @param mayBeOnOwnDisk whether the folder is meant to be on the node's own disk, as in a trial
  */
-public record ArchiveConfig(URI url, Path key, Duration delay, @Nullable Duration retention) {
+public record ArchiveConfig(
+    URI url, Path key, Duration delay, @Nullable Duration retention, boolean mayBeOnOwnDisk) {
   public static final Duration DEFAULT_DELAY = Duration.ofSeconds(10);
 
   /** Checks the URL. */
@@ -43,14 +45,25 @@ public record ArchiveConfig(URI url, Path key, Duration delay, @Nullable Duratio
     }
   }
 
-  /** An archive that keeps everything. */
+  /** An archive that must outlast the node's disk. */
+  public ArchiveConfig(URI url, Path key, Duration delay, @Nullable Duration retention) {
+    this(url, key, delay, retention, false);
+  }
+
+  /** One that also keeps everything. */
   public ArchiveConfig(URI url, Path key) {
     this(url, key, DEFAULT_DELAY, null);
   }
 
   /** This archive as another node finds its key. */
   public ArchiveConfig withKey(Path file) {
-    return new ArchiveConfig(url, file, delay, retention);
+    return new ArchiveConfig(url, file, delay, retention, mayBeOnOwnDisk);
+  }
+
+  /** These settings for a place. What was meant of the old place says nothing of another. */
+  public ArchiveConfig at(URI place, boolean isOwnDiskMeant) {
+    return new ArchiveConfig(
+        place, key, delay, retention, isOwnDiskMeant || (mayBeOnOwnDisk && place.equals(url)));
   }
 
   /** The names and values in a URL's query. */

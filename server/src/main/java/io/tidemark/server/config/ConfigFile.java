@@ -126,7 +126,7 @@ public final class ConfigFile {
   }
 
   private static ArchiveConfig archive(Section top, Function<String, Path> path) {
-    Section archive = top.section("archive", "url", "key", "delay", "retention");
+    Section archive = top.section("archive", "url", "key", "delay", "retention", "own_disk");
     return new ArchiveConfig(
         archive.required("url", URI::create),
         archive.required("key", path),
@@ -134,7 +134,8 @@ public final class ConfigFile {
         archive
             .<Optional<Duration>>optional(
                 "retention", text -> Optional.of(Units.parseDuration(text)), Optional.empty())
-            .orElse(null));
+            .orElse(null),
+        archive.flag("own_disk"));
   }
 
   private static Member member(Section member) {
@@ -221,14 +222,13 @@ public final class ConfigFile {
 
   private static String format(ArchiveConfig archive) {
     Duration retention = archive.retention();
-    return "\n[archive]\nurl = %s\nkey = %s\ndelay = %s\n%s"
+    return "\n[archive]\nurl = %s\nkey = %s\ndelay = %s\n%s%s"
         .formatted(
             quote(archive.url()),
             quote(archive.key()),
             quote(Units.formatDuration(archive.delay())),
-            retention == null
-                ? ""
-                : "retention = " + quote(Units.formatDuration(retention)) + "\n");
+            retention == null ? "" : "retention = " + quote(Units.formatDuration(retention)) + "\n",
+            archive.mayBeOnOwnDisk() ? "own_disk = true\n" : "");
   }
 
   private static String format(Member member) {

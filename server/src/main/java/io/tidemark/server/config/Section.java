@@ -34,6 +34,14 @@ final class Section {
     return table.has(key) ? required(key, parser) : fallback;
   }
 
+  /** False if the file leaves it out. */
+  boolean flag(String key) {
+    if (table.has(key) && !table.get(key).isBoolean()) {
+      throw new ConfigException(prefix + key, "must be true or false, without quotes");
+    }
+    return table.path(key).booleanValue();
+  }
+
   <T> List<T> list(String key, Function<String, T> parser) {
     return array(key).stream().map(item -> parse(prefix + key, item, parser)).toList();
   }

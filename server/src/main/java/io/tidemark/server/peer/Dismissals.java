@@ -4,7 +4,9 @@ import io.tidemark.api.history.Head;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.v1.Peer.Greeting;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ public final class Dismissals {
   private volatile BiConsumer<Head, Identity> onRecovery = (_, _) -> {};
   private volatile Consumer<String> onTakeOver = _ -> {};
   private volatile boolean hasTakenOver;
+  private volatile Consumer<Greeting.Builder> stopReport = _ -> {};
 
   Dismissals(long incarnation) {
     this.incarnation = incarnation;
@@ -40,8 +43,16 @@ public final class Dismissals {
     hasTakenOver = isSo;
   }
 
+  /** Has each greeting say whether this node's disk notes a stop, and how many members it knows. */
+  public void report(BooleanSupplier isStopped, IntSupplier members) {
+    stopReport =
+        greeting -> greeting.setStopped(isStopped.getAsBoolean()).setMembers(members.getAsInt());
+  }
+
   Greeting.Builder toAnyNode() {
-    return Greeting.newBuilder().setIncarnation(incarnation).setTookOver(hasTakenOver);
+    var greeting = Greeting.newBuilder().setIncarnation(incarnation).setTookOver(hasTakenOver);
+    stopReport.accept(greeting);
+    return greeting;
   }
 
   Greeting toRevokedNode() {

@@ -44,10 +44,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long serialVersionUID = 1;
 
     final String peer;
+    final transient Greeting greeting;
 
-    private RefusedException(String peer, IOException reason) {
+    private RefusedException(String peer, Greeting greeting, IOException reason) {
       super(reason.getMessage(), reason);
       this.peer = peer;
+      this.greeting = greeting;
     }
   }
 
@@ -134,7 +136,8 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         return;
       }
       Identity node = authenticator.identify(tls.engine().getSession());
-      if (!authenticator.isInGoodStanding(node)) {
+      // A restore revokes its parent's nodes, and must still learn whether they have stopped.
+      if (!authenticator.isInGoodStanding(node) && !onlyGreets()) {
         send(context.channel(), authenticator.dismissals().toRevokedNode());
         throw new SSLPeerUnverifiedException(
             "the certificate of " + node.principal() + " is revoked or has expired");
@@ -154,8 +157,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     }
     Channel channel = context.channel();
     String peer = identity.principal().name();
+    Greeting theirs = Greeting.getDefaultInstance();
     try {
-      Greeting theirs = Greeting.parseFrom(frame.nioBuffer());
+      theirs = Greeting.parseFrom(frame.nioBuffer());
+      if (onlyGreets()) {
+        throw new ProtocolException("this node has only come to greet");
+      }
       authenticator.dismissals().hear(theirs, identity);
       int version = authenticator.agreeWith(theirs);
       var machine = new NodeId(peer, identity.generation());
@@ -190,8 +197,12 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
                 .setRefusal(String.valueOf(e.getMessage()))
                 .build());
       }
-      throw new RefusedException(peer, e);
+      throw new RefusedException(peer, theirs, e);
     }
+  }
+
+  private boolean onlyGreets() {
+    return request != null && !request.getRefusal().isEmpty();
   }
 
   /** Gives the connection the socket, the TLS engine, and whatever was read beyond the greeting. */

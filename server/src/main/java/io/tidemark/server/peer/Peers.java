@@ -16,6 +16,7 @@ import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
+import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -167,20 +170,31 @@ public final class Peers implements AutoCloseable {
   }
 
   /**
-   * Greets whichever node is at an address, and hangs up. It does not wait, and ignores failure.
+   * Greets whichever node is at an address, and hangs up. The future has its answer, which is
+   * always a refusal.
+   *
+   * @param dismisses whether to say that this cluster has replaced the earlier ones
    */
-  public void greet(Address address) {
+  public CompletableFuture<Greeting> greet(Address address, boolean dismisses) {
     var request =
         authenticator.greeting(Lane.CONTROL.name(), 0).toBuilder()
             .setRefusal("it has only come to greet")
+            .setTookOver(dismisses)
             .build();
-    var _ =
-        sockets
-            .connect(address)
-            .thenCompose(
-                channel ->
-                    Handshake.begin(channel, tls.toPeers(), authenticator, request, (_, _) -> {}))
-            .thenAccept(Connection::close);
+    return sockets
+        .connect(address)
+        .thenCompose(
+            channel ->
+                Handshake.begin(channel, tls.toPeers(), authenticator, request, (_, _) -> {}))
+        .thenAccept(Connection::close)
+        .handle(
+            (_, failure) -> {
+              if (failure != null
+                  && failure.getCause() instanceof Handshake.RefusedException refusal) {
+                return refusal.greeting;
+              }
+              throw new CompletionException(failure);
+            });
   }
 
   /** Whether a message to {@code peer} on this lane would be sent now. */

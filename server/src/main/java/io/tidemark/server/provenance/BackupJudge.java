@@ -69,7 +69,7 @@ public final class BackupJudge implements Restore.Judge {
   /** See {@link Signers#noteSeen}. */
   public void noteSeen() throws IOException {
     if (provenance != null) {
-      signers.noteSeen(verified);
+      signers.noteSeen(provenance, verified);
     }
   }
 

@@ -7,20 +7,29 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
 import com.google.common.hash.Hashing;
+import io.tidemark.replica.answer.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * A file beside the authority's certificate, which lists the revoked certificates, and the backups
  * and exports that were seen in time. A thief can date a signature as it likes, so only this tells
  * what a node signed before its revocation from what its key has signed since.
+ *
+ * <p>A check needs no cluster, so the signer may have been revoked already. A file is therefore
+ * only <em>checked</em> at first, and counts as seen once its signer is known to have outlasted
+ * that.
  */
 public final class SignatureRecord {
   private static final String REVOKED = "revoked ";
+  private static final String SEEN = "seen ";
+  private static final String CHECKED = "checked ";
 
   private final Path file;
 
@@ -32,29 +41,67 @@ public final class SignatureRecord {
     return new SignatureRecord(caFile.toAbsolutePath().resolveSibling("signatures"));
   }
 
-  public void noteRevoked(Collection<String> serials) throws IOException {
-    add(serials.stream().map(serial -> REVOKED + serial).toList());
+  /** Notes revocations that have just been made: serial numbers, and names with their prefix. */
+  public void noteRevoked(Collection<String> keys) throws IOException {
+    confirmChecks(keys::contains);
+    addRevoked(keys);
   }
 
-  /** Does nothing in a folder that is read-only. */
-  void noteSeen(String statement) throws IOException {
-    if (Files.isWritable(Files.exists(file) ? file : file.resolveSibling(""))) {
-      add(List.of(seenLine(statement)));
+  /** Notes all that the cluster has revoked by now, at whatever time. */
+  public void noteAllRevoked(Collection<String> keys) throws IOException {
+    if (isWritable()) {
+      addRevoked(keys);
+      confirmChecks(_ -> true);
     }
   }
 
-  /** Whether the certificate may have signed the statement only after it was revoked. */
-  boolean doubts(String serial, String statement) throws IOException {
+  /** Does nothing in a folder that is read-only. */
+  void noteChecked(Provenance signer, String statement) throws IOException {
+    if (isWritable()) {
+      add(List.of(CHECKED + String.join(" ", keysOf(signer)) + " " + hashOf(statement)));
+    }
+  }
+
+  /**
+   * Whether the statement may have been signed after a revocation, here or among the given keys.
+   */
+  boolean doubts(Provenance signer, String statement, Set<String> alsoRevoked) throws IOException {
     List<String> lines = lines();
-    return lines.contains(REVOKED + serial) && !lines.contains(seenLine(statement));
+    return keysOf(signer).stream()
+            .anyMatch(key -> alsoRevoked.contains(key) || lines.contains(REVOKED + key))
+        && !lines.contains(SEEN + hashOf(statement));
   }
 
   void copyTo(SignatureRecord other) throws IOException {
     other.add(lines());
   }
 
-  private static String seenLine(String statement) {
-    return "seen " + Hashing.sha256().hashString(statement, UTF_8);
+  private void addRevoked(Collection<String> keys) throws IOException {
+    add(keys.stream().map(key -> REVOKED + key).toList());
+  }
+
+  private void confirmChecks(Predicate<String> ofSigner) throws IOException {
+    var lines = new LinkedHashSet<>(lines());
+    add(
+        lines.stream()
+            .filter(line -> line.startsWith(CHECKED))
+            .map(line -> List.of(line.split(" ", -1)))
+            .filter(words -> words.stream().noneMatch(key -> lines.contains(REVOKED + key)))
+            .filter(words -> words.stream().anyMatch(ofSigner))
+            .map(words -> SEEN + words.getLast())
+            .toList());
+  }
+
+  private boolean isWritable() {
+    return Files.isWritable(Files.exists(file) ? file : file.resolveSibling(""));
+  }
+
+  private static List<String> keysOf(Provenance signer) {
+    return List.of(signer.certificate(), Revocations.NAME_PREFIX + signer.node());
+  }
+
+  private static String hashOf(String statement) {
+    return Hashing.sha256().hashString(statement, UTF_8).toString();
   }
 
   private List<String> lines() throws IOException {

@@ -19,6 +19,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,17 +41,27 @@ public final class Signers {
     }
   }
 
+  /** The signature is sound, but may have been made with a stolen key. */
+  public static final class RevokedSignerException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private RevokedSignerException(String message) {
+      super(message);
+    }
+  }
+
   /** For a reader who has no file of the cluster's. */
-  public static final Signers UNKNOWN = new Signers(null, "", List.of(), null, false);
+  public static final Signers UNKNOWN = new Signers(null, "", List.of(), null, false, Set.of());
 
   /** Beside the authority's certificate: those that {@code init --new-authority} has replaced. */
-  private static final String FORMER = "former-authorities";
+  public static final String FORMER = "former-authorities";
 
   private final @Nullable Path caFile;
   private final String cluster;
   private final List<X509Certificate> authorities;
   private final @Nullable SignedSince since;
   private final boolean takesUnsigned;
+  private final Set<String> alsoRevoked;
   private final HeadVerifier verifier;
 
   private Signers(
@@ -58,12 +69,14 @@ public final class Signers {
       String cluster,
       List<X509Certificate> authorities,
       @Nullable SignedSince since,
-      boolean takesUnsigned) {
+      boolean takesUnsigned,
+      Set<String> alsoRevoked) {
     this.caFile = caFile;
     this.cluster = cluster;
     this.authorities = authorities;
     this.since = since;
     this.takesUnsigned = takesUnsigned;
+    this.alsoRevoked = alsoRevoked;
     this.verifier = new HeadVerifier(cluster, () -> authorities, _ -> false);
   }
 
@@ -79,7 +92,8 @@ public final class Signers {
           Identity.clusterOf(authorities.getFirst()),
           authorities,
           SignedSince.beside(caFile),
-          false);
+          false,
+          Set.of());
     } catch (CertificateException e) {
       throw new IOException(caFile + ": " + e.getMessage(), e);
     }
@@ -103,7 +117,12 @@ public final class Signers {
 
   /** The same, where the operator may have vouched for whatever lacks a signature. */
   public Signers takingUnsigned(boolean isVouchedFor) {
-    return new Signers(caFile, cluster, authorities, since, isVouchedFor);
+    return new Signers(caFile, cluster, authorities, since, isVouchedFor, alsoRevoked);
+  }
+
+  /** The same, with the keys of revocations that the notes may be too old to have. */
+  public Signers knowingRevoked(Set<String> keys) {
+    return new Signers(caFile, cluster, authorities, since, takesUnsigned, keys);
   }
 
   /** These, if they are that cluster's. Another cluster's folder says nothing about a file. */
@@ -176,18 +195,18 @@ public final class Signers {
           "nothing here shows that its signer's authority, with SHA-256 %s, is that of cluster %s. Give --dir or --authority"
               .formatted(found.unknownAuthority(), Bytes.utf8(claimed)));
     }
-    if (caFile != null && SignatureRecord.beside(caFile).doubts(found.certificate(), statement)) {
-      throw new IOException(
-          "it is signed with certificate %s of %s, which was revoked before the cluster's folder saw this file. To vouch for it yourself, give --unsigned"
+    if (caFile != null && SignatureRecord.beside(caFile).doubts(found, statement, alsoRevoked)) {
+      throw new RevokedSignerException(
+          "it is signed with certificate %s of %s, which was revoked before the cluster's folder saw this file. If another folder saw it in time, give --authority its ca.pem. To vouch for it yourself, give --unsigned"
               .formatted(found.certificate(), found.node()));
     }
     return found;
   }
 
   /** Lets a file that has just been verified outlast the revocation of its signer. */
-  public void noteSeen(String statement) throws IOException {
+  public void noteSeen(Provenance signer, String statement) throws IOException {
     if (caFile != null && !takesUnsigned) {
-      SignatureRecord.beside(caFile).noteSeen(statement);
+      SignatureRecord.beside(caFile).noteChecked(signer, statement);
     }
   }
 
@@ -247,7 +266,7 @@ public final class Signers {
                 .formatted(claimed));
       }
     }
-    return new Signers(null, claimed, carried, null, false);
+    return new Signers(null, claimed, carried, null, false, Set.of());
   }
 
   private String fingerprints() {

@@ -42,8 +42,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,14 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
           Math.max(forkedTerm, more.forkedTerm),
           Math.max(highestTerm, more.highestTerm),
           inDoubt);
+    }
+
+    /** The keys of all revocations but a restore's, which casts no doubt on what a node signed. */
+    public Set<String> distrusted() {
+      return revoked.entrySet().stream()
+          .filter(row -> !row.getValue().equals(BY_RESTORE))
+          .map(row -> row.getKey().asUtf8())
+          .collect(Collectors.toSet());
     }
 
     private boolean vouchesFor(Bytes key) {
@@ -232,8 +242,16 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
           ("the archive revokes %s, which no node has signed, as none did before release 0.4.0. Add each"
                   + " real one as a line to the file 'revoked' beside node.toml. For a forged one,"
                   + " delete the object and its twin")
-              .formatted(keys));
+              .formatted(
+                  keys.entrySet().stream()
+                      .map(each -> "%s (in %s)".formatted(asALine(each.getKey()), each.getValue()))
+                      .collect(Collectors.joining(", "))));
     }
+  }
+
+  /** An operator copies it, so it has no quotes. A forger may have chosen it, so it is escaped. */
+  private static String asALine(Bytes key) {
+    return key.asUtf8().matches("[!-~]{1,200}") ? key.asUtf8() : key.toString();
   }
 
   /** The others would refuse such a founder, and wait for it for ever. */

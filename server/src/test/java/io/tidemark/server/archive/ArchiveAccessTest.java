@@ -1,6 +1,7 @@
 package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Principal;
@@ -15,10 +16,13 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.archive.ArchiveAccess.Self;
 import io.tidemark.server.archive.ArchiveAccess.Use;
+import io.tidemark.server.config.Address;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -27,6 +31,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -338,7 +344,7 @@ class ArchiveAccessTest {
   }
 
   @Test
-  void aSuccessorsWordStopsANodeUntilItFallsSilentAndTheArchiveShowsNoTakeOver()
+  void aSuccessorsWordStopsANodeUntilItFallsSilentAndTheArchiveShowsTheTakeOverUndone()
       throws IOException {
     found();
     ArchiveWatch watch = watch(archive);
@@ -351,13 +357,41 @@ class ArchiveAccessTest {
     failALook(watch);
     assertThat(watch.evidence().state()).isEqualTo(State.TAKEN_OVER);
 
+    // The take-over may be recorded in a mirror only.
+    for (ArchiveWatch each : List.of(watch, watch(archive))) {
+      each.look(FOUNDED, TxId.ZERO);
+      assertThat(each.evidence().state()).isEqualTo(State.TAKEN_OVER);
+    }
+
+    Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
+    watch.look(FOUNDED, TxId.ZERO);
+    for (var record : ArchiveIdentity.read(archive).all(ArchiveIdentity.Kind.TAKEOVER)) {
+      record.deleteFrom(archive);
+    }
     watch.look(FOUNDED, TxId.ZERO);
     assertThat(watch.evidence().state()).isEqualTo(State.REACHED);
+    assertThat(watch.hasNotedStop()).isFalse();
+  }
+
+  @Test
+  void aParentThatIsCutOffFromEverythingIsNotReplaced() throws IOException {
+    found();
+    ArchiveWatch reached = watch(archive);
+    OldNodes.Greeter network =
+        (address, dismisses) ->
+            address.host().equals("a")
+                ? greet(reached, 3, dismisses)
+                : CompletableFuture.failedFuture(new IOException("refused"));
+
+    assertThatThrownBy(() -> oldNodes("a:1", "b:1", "c:1").stop(Succession.of(successors), network))
+        .hasMessageContainingAll("[b:1, c:1] do not confirm", "--old-nodes-stopped");
+    assertThat(reached.evidence().state()).isEqualTo(State.REACHED);
   }
 
   @Test
   @KnownIssue(
-      value = "a replaced cluster that reaches neither its archive nor its successor goes on",
+      value =
+          "a replaced cluster that is cut off goes on, if the operator has vouched that it is off",
       failsWith = "a parent that hears nothing")
   void aParentThatIsCutOffFromEverythingStops() throws IOException {
     found();
@@ -371,6 +405,68 @@ class ArchiveAccessTest {
     assertThat(watch.evidence().state())
         .as("a parent that hears nothing")
         .isEqualTo(State.TAKEN_OVER);
+  }
+
+  @Test
+  void aParentInReachHasNotedItsStopBeforeItIsReplaced() throws IOException {
+    found();
+    ArchiveWatch watch = watch(archive);
+
+    oldNodes("a:1").stop(Succession.of(successors), (_, dismisses) -> greet(watch, 1, dismisses));
+
+    assertThat(watch(archive).evidence().state()).isEqualTo(State.TAKEN_OVER);
+  }
+
+  @Test
+  void nodesThatTheFolderDoesNotListAreNotTakenForStopped() throws IOException {
+    found();
+    ArchiveWatch watch = watch(archive);
+    Succession succession = Succession.of(successors);
+    OldNodes.Greeter grown = (_, dismisses) -> greet(watch, 3, dismisses);
+    OldNodes.Greeter ofAnEarlierRelease =
+        (_, _) -> CompletableFuture.completedFuture(Greeting.getDefaultInstance());
+
+    for (OldNodes.Greeter network : List.of(grown, ofAnEarlierRelease)) {
+      assertThatThrownBy(() -> oldNodes("a:1").stop(succession, network))
+          .hasMessageContaining("do not confirm");
+    }
+    assertThatThrownBy(() -> oldNodes().stop(succession, grown))
+        .hasMessageContaining("does not list");
+    succession.takeOver(RESTORED_AT, CUT, RESTORED_AT);
+    Succession sibling = Succession.of(archive.in(2 * RESTORED_AT));
+    assertThatThrownBy(() -> oldNodes("a:1").stop(sibling, grown))
+        .hasMessageContaining("does not list");
+  }
+
+  @Test
+  void onlyAnAddressOfLoopbackThatTheSuccessorHasNeedsNoWord() throws IOException {
+    Succession succession = Succession.of(successors);
+
+    oldNodes("127.0.0.1:1").requireNoneCanRun(succession);
+
+    assertThatThrownBy(() -> oldNodes("a:1").requireNoneCanRun(succession))
+        .hasMessageContaining("[a:1] may still run");
+  }
+
+  /** As a successor on the same addresses sees them. */
+  private static OldNodes oldNodes(String... peers) {
+    return new OldNodes(
+        new ParentCluster(0, List.of(peers), TxId.ZERO, 0),
+        Stream.of(peers)
+            .map(Address::parse)
+            .map(peer -> new NodeConfig.Member("east-1", "east", peer, peer.httpsUrl()))
+            .toList());
+  }
+
+  /** An old node answers at once, and looks at its archive afterwards. */
+  private static CompletableFuture<Greeting> greet(
+      ArchiveWatch node, int members, boolean dismisses) {
+    if (dismisses) {
+      node.dismiss("taken over");
+    }
+    var answer = Greeting.newBuilder().setStopped(node.hasNotedStop()).setMembers(members);
+    assertThatCode(() -> node.look(FOUNDED, TxId.ZERO)).doesNotThrowAnyException();
+    return CompletableFuture.completedFuture(answer.build());
   }
 
   @Test

@@ -1,10 +1,14 @@
 package io.tidemark.server.archive;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchIOException;
 
-import io.tidemark.known.KnownIssue;
+import io.tidemark.server.config.ConfigException;
+import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -19,10 +23,12 @@ class OwnDiskTest {
 
   @Test
   void aLoneVotersBareMountPointIsRefusedAndATrialsIsNamed() throws IOException {
-    var real = new OwnDisk(mountPoint.toUri(), data, false);
-    var trial = new OwnDisk(mountPoint.toUri(), data, true);
+    var real = diskOf("a.invalid", mountPoint.toUri(), "");
+    var trial = diskOf("127.0.0.1", mountPoint.toUri(), "own_disk = true");
 
-    assertThatIOException().isThrownBy(() -> real.requireApart(true)).withMessage(OwnDisk.FINDING);
+    assertThatIOException()
+        .isThrownBy(() -> real.requireApart(true))
+        .withMessageStartingWith(OwnDisk.FINDING);
     real.requireApart(false);
     trial.requireApart(true);
 
@@ -31,26 +37,8 @@ class OwnDiskTest {
   }
 
   @Test
-  void onLoopbackAMountPointThatTheMachineListsIsRefusedWhileItIsBare() throws IOException {
-    Path table = data.resolve("fstab");
-    String entry = "host:/share " + mountPoint.toRealPath() + "/ nfs defaults 0 0\n";
-    var disk =
-        new OwnDisk(Files.createDirectory(mountPoint.resolve("a")).toUri(), data, true, table);
-    Files.writeString(table, "/dev/sda / ext4 defaults 0 1\n#" + entry);
-    disk.requireApart(true);
-
-    Files.writeString(table, entry);
-
-    assertThatIOException().isThrownBy(() -> disk.requireApart(true)).withMessage(OwnDisk.FINDING);
-  }
-
-  @Test
-  @KnownIssue(
-      value =
-          "A lone node on loopback archives to a bare mount point that is not in /etc/fstab with only a warning",
-      failsWith = "the refusal")
-  void aBareMountPointIsRefusedOnLoopbackToo() {
-    var disk = new OwnDisk(mountPoint.toUri(), data, true);
+  void aBareMountPointIsRefusedOnLoopbackToo() throws IOException {
+    var disk = diskOf("127.0.0.1", mountPoint.toUri(), "");
 
     assertThat(catchIOException(() -> disk.requireApart(true))).as("the refusal").isNotNull();
   }
@@ -58,9 +46,36 @@ class OwnDiskTest {
   @Test
   void anotherFileSystemAndABucketAreApart() throws IOException {
     for (String url : List.of("file:///dev", "s3://bucket/prefix")) {
-      var disk = new OwnDisk(URI.create(url), data, false);
+      var disk = diskOf("a.invalid", URI.create(url), "");
       disk.requireApart(true);
       assertThat(disk.holdsTheArchive()).isFalse();
     }
+  }
+
+  @Test
+  void aSettingInQuotesIsNotTakenForEitherAnswer() {
+    assertThatThrownBy(() -> diskOf("127.0.0.1", mountPoint.toUri(), "own_disk = 'false'"))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining("archive.own_disk");
+  }
+
+  private OwnDisk diskOf(String host, URI url, String setting) throws IOException {
+    String text =
+        """
+        format = 1
+        cluster = "c"
+        name = "a-1"
+        data = "."
+        listen = {client = "%1$s:1", peer = "%1$s:2", operations = "%1$s:3"}
+        tls = {ca = "ca", cert = "cert", key = "key"}
+        member = [{name = "a-1", region = "a", peer = "%1$s:2", url = "https://%1$s:1"}]
+        [archive]
+        url = "%2$s"
+        key = "key"
+        %3$s
+        """
+            .formatted(host, url, setting);
+    NodeConfig config = ConfigFile.read(Files.writeString(data.resolve("node.toml"), text));
+    return new OwnDisk(config, requireNonNull(config.archive()));
   }
 }

@@ -121,7 +121,7 @@ class RecoveredArchiveTest {
   void theClustersFolderShowsARecoveryThatTheArchiveNeverHeardOf() throws IOException {
     commit(old);
     ArchivedCluster kept = recovered();
-    var folder = new ParentCluster(List.of(), kept.committed.position(), kept.term);
+    var folder = new ParentCluster(0, List.of(), kept.committed.position(), kept.term);
     TxId givenUp = ArchiveRestore.to(archive, Long.MAX_VALUE).end();
     assertThatThrownBy(() -> folder.requireItsEpochAt(givenUp))
         .hasMessageContaining("was recovered");

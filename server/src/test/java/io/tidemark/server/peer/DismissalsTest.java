@@ -64,7 +64,9 @@ class DismissalsTest {
     }
     var newAddress = network.addresses.remove("new");
     Set<String> heard = ConcurrentHashMap.newKeySet();
-    network.start("old").dismissals().onTakeOver(heard::add);
+    Dismissals old = network.start("old").dismissals();
+    old.onTakeOver(heard::add);
+    old.report(() -> !heard.isEmpty(), () -> 1);
     var oldAddress = network.addresses.remove("old");
     network.addresses.put("new", newAddress);
     Peers successor = network.start(network.config("new").withHistory(7, null));
@@ -73,12 +75,12 @@ class DismissalsTest {
     var pace = RateLimiter.create(1);
     await(
         "the old node has heard",
-        () -> {
-          if (pace.tryAcquire()) {
-            successor.greet(oldAddress);
-          }
-          return !heard.isEmpty();
-        });
+        () ->
+            pace.tryAcquire()
+                && successor
+                    .greet(oldAddress, true)
+                    .handle((answer, _) -> answer != null && answer.getStopped())
+                    .join());
     assertThat(heard).singleElement().asString().contains("taken over by incarnation 7");
   }
 }

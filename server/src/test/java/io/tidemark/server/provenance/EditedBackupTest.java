@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -127,6 +128,31 @@ class EditedBackupTest {
       assertThat(judge(signed(cluster, 7500, node::sign), signers.takingUnsigned(true)))
           .isNotNull();
     }
+  }
+
+  @Test
+  void aCheckCountsOnlyOnceItsSignerIsKnownToHaveOutlastedIt() throws IOException {
+    Signers signers = SigningNode.signersIn(folder, authority);
+    var record = SignatureRecord.beside(folder.resolve("ca.pem"));
+    BackupJudge early = read(signed(cluster, 2500, node::sign), signers);
+    early.noteSeen();
+    record.noteAllRevoked(List.of());
+    read(signed(cluster, 7500, node::sign), signers).noteSeen();
+
+    record.noteAllRevoked(List.of(early.provenance().certificate()));
+    record.noteRevoked(List.of("0a"));
+
+    assertThat(judge(signed(cluster, 2500, node::sign), signers)).isNotNull();
+    assertThatThrownBy(() -> judge(signed(cluster, 7500, node::sign), signers))
+        .hasMessageContaining("was revoked");
+  }
+
+  @Test
+  void aRevocationThatOnlyTheArchiveHasCountsByNameToo() throws IOException {
+    Signers signers = SigningNode.signersIn(folder, authority).knowingRevoked(Set.of("name/n1"));
+
+    assertThatThrownBy(() -> judge(signed(cluster, 7500, node::sign), signers))
+        .hasMessageContaining("was revoked");
   }
 
   @Test

@@ -218,7 +218,7 @@ class RestorationTest {
             () ->
                 Restoration.run(
                     new Restore(new ByteArrayInputStream(backup)), node, archived, false))
-        .hasMessageContainingAll("name/south", "c/revoked/00");
+        .hasMessageContaining("revokes name/south (in c/revoked/00), which");
 
     var later = new Restore(new ByteArrayInputStream(backupThatRevokes(key)));
     assertThat(Restoration.run(later, node, archived, false).restored().seqno()).isOne();

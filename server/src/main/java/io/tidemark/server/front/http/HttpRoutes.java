@@ -347,7 +347,10 @@ final class HttpRoutes {
   private Request.Builder archive(Request.Builder request) {
     return switch (target.segment()) {
       case "sync" -> request.setArchiveSync(archiveSync());
-      case "take-over" -> request.setArchiveTakeOver(ArchiveTakeOverRequest.getDefaultInstance());
+      case "take-over" ->
+          request.setArchiveTakeOver(
+              ArchiveTakeOverRequest.newBuilder()
+                  .setOldNodesStopped(target.flag("old_nodes_stopped")));
       case "waive" -> request.setArchiveWaive(ArchiveWaiveRequest.getDefaultInstance());
       default ->
           throw new TidemarkException(

@@ -17,6 +17,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ArchiveSyncReply;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
+import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import java.nio.ByteBuffer;
@@ -78,10 +79,10 @@ final class Backups {
         .thenApply(id -> ArchiveSyncReply.newBuilder().setThrough(Wire.version(id)).build());
   }
 
-  CompletableFuture<AdminReply> takeOverArchive() {
-    return sources
-        .archive()
-        .takeOver()
+  /** A cluster that has no majority itself must not stop its parent. */
+  CompletableFuture<AdminReply> takeOverArchive(ArchiveTakeOverRequest request) {
+    return allCommitted()
+        .thenCompose(_ -> sources.archive().takeOver(request.getOldNodesStopped()))
         .thenApply(done -> AdminReply.newBuilder().setMessage(done).build());
   }
 

@@ -273,7 +273,7 @@ public final class Operations {
       }
       case ARCHIVE_TAKE_OVER -> {
         requireAdmin(caller);
-        yield backups.takeOverArchive().thenApply(reply::setAdmin);
+        yield backups.takeOverArchive(request.getArchiveTakeOver()).thenApply(reply::setAdmin);
       }
       case ARCHIVE_WAIVE -> {
         requireAdmin(caller);

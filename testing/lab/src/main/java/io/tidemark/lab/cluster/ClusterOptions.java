@@ -151,7 +151,7 @@ public final class ClusterOptions {
   /** Has the nodes archive their log. The cluster's folder supplies the key. */
   @CanIgnoreReturnValue
   public ClusterOptions archive(URI url, @Nullable Duration retention) {
-    archive = _ -> new ArchiveConfig(url, Path.of(""), ArchiveConfig.DEFAULT_DELAY, retention);
+    archive = _ -> trialArchive(url, retention);
     return this;
   }
 
@@ -160,12 +160,14 @@ public final class ClusterOptions {
   public ClusterOptions archiveInFolder(@Nullable Duration retention) {
     archive =
         root ->
-            new ArchiveConfig(
-                root.toAbsolutePath().normalize().resolve("archive").toUri(),
-                Path.of(""),
-                ArchiveConfig.DEFAULT_DELAY,
-                retention);
+            trialArchive(root.toAbsolutePath().normalize().resolve("archive").toUri(), retention);
     return this;
+  }
+
+  /** An earlier release would refuse the setting, so another install gets it only if it must. */
+  private ArchiveConfig trialArchive(URI url, @Nullable Duration retention) {
+    boolean ownDisk = voters == 1 || install.equals(Install.own());
+    return new ArchiveConfig(url, Path.of(""), ArchiveConfig.DEFAULT_DELAY, retention, ownDisk);
   }
 
   /** Has the nodes take memory as they need it, which costs the slowest requests some time. */

@@ -69,7 +69,7 @@ class RestoredHeadsIT {
   void aRestoreOfOneSideOfAForkCallsTheOtherSidesCommitLostToACallerWithoutHeads()
       throws IOException {
     shell.ok(
-        "tidemark init --dir live --archive file://%s/archive live=127.0.0.1:%d"
+        "tidemark init --dir live --own-disk --archive file://%s/archive live=127.0.0.1:%d"
             .formatted(shell.folder(), Ports.find(3)));
     String paid = forkAndBackUpTheSideThatLacksACommit();
 

@@ -53,10 +53,13 @@ class ArchiveOwnerIT {
         shell.ok("tidemark cert revoke --dir new --name south");
         shell.failsInTheEnd("tidemark archive sync --dir new --wait", "archives nothing");
         assertThat(shell.ok("tidemark status --dir new")).contains("archives nothing");
+        assertThat(shell.run("tidemark archive take-over --dir new --timeout 100").output())
+            .as("beside a silent parent")
+            .contains("is refused", "--old-nodes-stopped");
         assertThat(shell.ok(CHECKSUMS)).isEqualTo(before);
 
         parent.start(List.of(node));
-        shell.ok("tidemark archive take-over --dir new");
+        shell.ok("tidemark archive take-over --dir new --timeout 100");
         shell.ok("tidemark archive sync --dir new");
         shell.eventually("tidemark status --dir old", "taken over");
         assertThat(shell.run("tidemark put --dir old --timeout 2 notes k late").exitCode())
@@ -98,7 +101,8 @@ class ArchiveOwnerIT {
       try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
         shell.eventually("tidemark status --dir new --json", WRITABLE);
         shell.ok("mv archive unmounted");
-        assertThat(shell.ok("tidemark archive take-over --dir new")).contains("could not be used");
+        assertThat(shell.ok("tidemark archive take-over --dir new --timeout 100"))
+            .contains("could not be used");
         shell.eventually("tidemark status --dir old", "as one of its nodes says");
 
         shell.ok("mv -T unmounted archive");
@@ -193,8 +197,53 @@ class ArchiveOwnerIT {
           "tidemark archive move --dir old --timeout 1 --from %s %s"
               .formatted(url("archive"), url("right")));
 
-      shell.ok(restore.formatted(url("right") + " --take-over"));
+      String restored = shell.ok(restore.formatted(url("right") + " --take-over"));
+
+      shell.ok("tidemark init --dir far --from new east=127.0.0.1:" + Ports.find(3));
+      String elsewhere =
+          "tidemark restore far/east-1/node.toml --take-over --archive %s --to %s"
+              .formatted(url("right"), restored.replaceFirst("(?s).*?through ([0-9.]+),.*", "$1"));
+      assertThat(shell.run(elsewhere).output()).contains("is refused", "may still run");
+      assertThat(shell.ok(elsewhere + " --old-nodes-stopped")).contains("taken the archive over");
     }
+  }
+
+  @Test
+  void anAddedNodeKnowsOfItsClustersParent() throws IOException {
+    restoreOnto("127.0.0.1:" + Ports.find(3));
+    try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
+      shell.eventually("tidemark status --dir new --json", WRITABLE);
+      shell.ok("tidemark member add --dir new west-1 west=127.0.0.1:" + Ports.find(3));
+    }
+
+    for (String note : List.of("parent.json", "parent-archive.seen")) {
+      assertThat(folder.resolve("new/west-1").resolve(note))
+          .hasSameTextualContentAs(folder.resolve("new/east-1").resolve(note));
+    }
+  }
+
+  @Test
+  void aRehearsalWithoutAMajorityTakesNothingOver() throws IOException {
+    int port = Ports.find(6);
+    restoreOnto("127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 3));
+    String before = shell.ok(CHECKSUMS);
+    try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
+      try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-2/node.toml")) {
+        shell.eventually("tidemark put --dir new --node east-1 notes k v", "Committed");
+      }
+      String takeOver = "tidemark archive take-over --dir new --node east-1 --old-nodes-stopped";
+
+      assertThat(shell.run(takeOver + " --timeout 3").exitCode()).isOne();
+      assertThat(shell.ok(CHECKSUMS)).isEqualTo(before);
+    }
+  }
+
+  private void restoreOnto(String hosts) throws IOException {
+    try (var _ = options(1).archive(url("archive"), null).start()) {
+      shell.ok("tidemark archive sync --dir old");
+    }
+    shell.ok("tidemark init --dir new --from old --memory 256MiB east=" + hosts);
+    shell.ok("tidemark restore --archive %s new/east-1/node.toml".formatted(url("archive")));
   }
 
   private ClusterOptions options(int voters) {

@@ -17,7 +17,7 @@ class MountedConfigIT {
       @TempDir Path folder) throws IOException {
     var shell = new Shell(folder);
     shell.ok(
-        "tidemark init --dir c --memory 256MiB --data %s/volume --archive file://%1$s/archive a=127.0.0.1:%d"
+        "tidemark init --dir c --memory 256MiB --data %s/volume --own-disk --archive file://%1$s/archive a=127.0.0.1:%d"
             .formatted(folder, Ports.find(3)));
     shell.ok(
         "sh -c 'mkdir mount && cp -r c/a-1 mount/..data && cd mount && ln -s ..data/* . && chmod -R a-w .'");

@@ -1,0 +1,104 @@
+package io.tidemark.server.archive;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.server.config.Address;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.wire.v1.Peer.Greeting;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * The nodes that a take-over replaces. One that is cut off cannot tell a take-over from an outage,
+ * and would go on confirming writes. So no take-over is recorded until each has said that it has
+ * stopped, or the operator vouches for that.
+ *
+ * @param successors the new cluster's members
+ */
+public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors) {
+  private static final Duration POLL = Duration.ofMillis(250);
+  private static final int MOST_POLLS = 120;
+
+  /** A node that has just started may miss a handshake. */
+  private static final int MOST_CALLS = 2;
+
+  /** Greets the node at an address. The future has its answer, or fails within seconds. */
+  interface Greeter {
+    CompletableFuture<Greeting> greet(Address address, boolean dismisses);
+  }
+
+  /** Throws unless none of them can run. This is for a restore, which has no node to ask them. */
+  public void requireNoneCanRun(Succession succession) throws IOException {
+    List<Address> others = thatCanRun(succession);
+    if (!others.isEmpty()) {
+      throw refusal("the old nodes at %s may still run".formatted(others));
+    }
+  }
+
+  /** Stops all of them, and waits for that. It stops none unless all have just answered. */
+  void stop(Succession succession, Greeter greeter) throws IOException {
+    List<Address> running = thatCanRun(succession);
+    List<Address> silent = running;
+    for (int calls = 0; calls < MOST_CALLS; calls++) {
+      silent = without(silent, greeter, false, this::canStop);
+    }
+    if (!silent.isEmpty()) {
+      throw refusal("the old nodes at %s do not confirm that they will stop".formatted(silent));
+    }
+    for (int polls = 0; !running.isEmpty(); polls++) {
+      if (polls == MOST_POLLS) {
+        throw new TidemarkException(
+            ErrorCode.UNKNOWN,
+            "the old nodes at %s were told to stop, and have yet to confirm it; ask again"
+                .formatted(running));
+      }
+      Uninterruptibles.sleepUninterruptibly(polls == 0 ? Duration.ZERO : POLL);
+      running = without(running, greeter, true, answer -> canStop(answer) && answer.getStopped());
+    }
+  }
+
+  /** A node that knows of more members than were listed may be outvoted by those. */
+  private boolean canStop(Greeting answer) {
+    return answer.hasStopped()
+        && answer.getIncarnation() == parent.incarnation()
+        && answer.getMembers() <= parent.peers().size();
+  }
+
+  /** Two nodes cannot listen on one address of loopback. Any other may name two machines. */
+  private List<Address> thatCanRun(Succession succession) throws IOException {
+    if (parent.peers().isEmpty() || succession.lastOtherOwner() > parent.incarnation()) {
+      throw refusal("this cluster's folder does not list the nodes that last had the archive");
+    }
+    return parent.peers().stream()
+        .map(Address::parse)
+        .filter(
+            old ->
+                successors.stream().noneMatch(own -> own.isOnLoopback() && own.peer().equals(old)))
+        .toList();
+  }
+
+  /** Greets all at once, and leaves out those that answer as wanted. */
+  private static List<Address> without(
+      List<Address> nodes, Greeter greeter, boolean dismisses, Predicate<Greeting> wanted) {
+    var answers = nodes.stream().map(node -> greeter.greet(node, dismisses)).toList();
+    List<Address> rest = new ArrayList<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      if (!answers.get(i).thenApply(wanted::test).exceptionally(_ -> false).join()) {
+        rest.add(nodes.get(i));
+      }
+    }
+    return rest;
+  }
+
+  private static IOException refusal(String reason) {
+    return new Succession.ConflictException(
+        ("the take-over is refused, since %s. Whatever they confirmed afterwards would be lost. Turn"
+                + " them off for good, and then give --old-nodes-stopped")
+            .formatted(reason));
+  }
+}

@@ -1,0 +1,61 @@
+package io.tidemark.system.operate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Json;
+import io.tidemark.lab.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node has signed files that the folder never saw, and is then revoked. */
+class RevokedSignerIT {
+  @TempDir static Path folder;
+  private static Shell shell;
+
+  @BeforeAll
+  static void revokeASigner() throws IOException {
+    shell = new Shell(folder);
+    try (var cluster =
+        LocalCluster.options()
+            .folder(folder.resolve("c"))
+            .voters(3)
+            .small()
+            .archiveInFolder(null)
+            .start()) {
+      String signer = " --dir c --timeout 100 --node " + cluster.file().names().getLast();
+      String other = " --dir c --timeout 100 --node " + cluster.file().names().getFirst();
+      shell.ok("tidemark archive sync --wait 200" + other);
+      shell.ok("tidemark init --dir spare --from c");
+      shell.ok("tidemark export extract" + signer);
+      String saved = shell.ok("tidemark backup --json saved" + signer);
+      String serial = Json.MAPPER.readTree(saved).at("/signed/certificate").asText();
+      shell.eventually(
+          "sh -c 'tidemark cert revoke --dir c --force --serial %s && echo SUCCEEDED'"
+              .formatted(serial),
+          "SUCCEEDED");
+      // Release 0.3.0 listed a revocation in the folder, and had no such file.
+      Files.delete(folder.resolve("c/certs/signatures"));
+      shell.eventually(
+          "sh -c 'tidemark status --dir c; cat c/certs/signatures'", "revoked " + serial);
+    }
+  }
+
+  @Test
+  void aRevocationThatTheFolderHadListedBeforeCounts() throws IOException {
+    assertThat(shell.run("tidemark backup --check --dir c saved").output())
+        .contains("was revoked before");
+    assertThat(shell.run("tidemark export --check --dir c extract").output())
+        .contains("signer is revoked")
+        .doesNotContain("damaged");
+  }
+
+  @Test
+  void aSpareFolderLearnsOfItFromTheArchive() throws IOException {
+    assertThat(shell.run("tidemark restore saved spare/east-1/node.toml").output())
+        .contains("was revoked before");
+  }
+}
