@@ -46,7 +46,7 @@ Since 0.4.0 that covers method references, `Method.invoke` and method handles to
 
 ## The brake
 
-Rewriting was rejected above, and 0.4.0 does it after all. A record indexer runs on every node, so a quarantine cannot contain it. `ClassRewriter` puts one read of a flag at the start of each method and before each backward jump.
+Rewriting was rejected above, and 0.4.0 does it after all. A record indexer runs on every node, so a quarantine cannot contain it. `ClassRewriter` puts a few reads at the start of each method and before each backward jump.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |
@@ -54,5 +54,7 @@ Rewriting was rejected above, and 0.4.0 does it after all. A record indexer runs
 | Who has filled the heap? | A run that has allocated a sixteenth of it, if it is three quarters full after the run has waited for two collections | Counting allocation alone, which fails honest calls for their garbage. One collection, which once blamed such a call under G1 with 400 MiB, just after a greedy one |
 | Where do stack maps come from? | The compiler's are kept | Computing them, which needs classes that a library may lack |
 | Whom does a crash bar? | A call that filled the heap, or allocated on without obeying, or was running in two crashes in a row | Every large call, which [barred innocent ones](bugs/crash-bars-an-innocent-query.md) |
+
+Other threads than the run's own [count for themselves](bugs/parallel-stream-ends-each-node.md).
 
 One real node survived seven runs that filled its heap with pieces of 16 bytes to 3 MiB, under ZGC with 1 GiB and under G1 with 1 GiB and 400 MiB.

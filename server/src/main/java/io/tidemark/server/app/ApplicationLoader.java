@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads an application's jars from memory, through the {@link ClassRewriter}. */
 final class ApplicationLoader extends URLClassLoader {
+  static final String NAME = "applications";
+
   private final List<JarInMemory> jars = new ArrayList<>();
 
   static {
@@ -23,7 +25,7 @@ final class ApplicationLoader extends URLClassLoader {
   }
 
   ApplicationLoader(List<Path> files, ClassLoader release) throws IOException {
-    super("applications", new URL[0], release);
+    super(NAME, new URL[0], release);
     for (Path file : files) {
       jars.add(new JarInMemory(file));
       addURL(jars.getLast().url());

@@ -48,8 +48,8 @@ final class ClassRewriter implements CodeTransform {
   private static final ClassDesc EXITS = ClassDesc.of(Exits.class.getName());
   private static final ClassDesc METHOD = ClassDesc.of(Method.class.getName());
 
-  /** A longer method could outgrow its jumps, so only its direct exits are replaced. */
-  private static final int LONGEST_GROWING_BYTES = 24_000;
+  /** No method up to this length outgrows its jumps. */
+  private static final int SAFE_BYTES = 24_000;
 
   private final CodeAttribute original;
   private final boolean mayGrow;
@@ -59,21 +59,33 @@ final class ClassRewriter implements CodeTransform {
   /** Each label's place among those. */
   private final Map<Label, Integer> passed = new HashMap<>();
 
-  private ClassRewriter(CodeAttribute original) {
+  private ClassRewriter(CodeAttribute original, int longestGrowingBytes) {
     this.original = original;
-    mayGrow = original.codeLength() <= LONGEST_GROWING_BYTES;
+    mayGrow = original.codeLength() <= longestGrowingBytes;
     isInitialiser =
         mayGrow && original.parent().orElseThrow().methodName().equalsString(CLASS_INIT_NAME);
   }
 
   static byte[] rewrite(byte[] classFile) {
-    var files = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS);
+    try {
+      return rewrite(classFile, Integer.MAX_VALUE);
+    } catch (IllegalArgumentException outgrown) {
+      return rewrite(classFile, SAFE_BYTES);
+    }
+  }
+
+  /** In a longer method, only the direct exits are replaced. */
+  private static byte[] rewrite(byte[] classFile, int longestGrowingBytes) {
+    var files =
+        ClassFile.of(
+            ClassFile.StackMapsOption.DROP_STACK_MAPS,
+            ClassFile.ShortJumpsOption.FAIL_ON_SHORT_JUMPS);
     return files.transformClass(
         files.parse(classFile),
         ClassTransform.transformingMethods(
             (method, element) -> {
               if (element instanceof CodeAttribute code) {
-                method.transformCode(code, new ClassRewriter(code));
+                method.transformCode(code, new ClassRewriter(code, longestGrowingBytes));
               } else {
                 method.with(element);
               }

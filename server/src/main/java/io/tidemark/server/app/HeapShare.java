@@ -12,6 +12,8 @@ import java.lang.management.ManagementFactory;
 public final class HeapShare {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
+  private static final int MOST_COLLECTIONS = 5;
+
   private final Brake brake;
   private final long startBytes;
 
@@ -46,30 +48,44 @@ public final class HeapShare {
     long unheededBytes = awaitsAcquittal ? allocatedBytes() - askedAtBytes : 0;
     return isStopped
         || unheededBytes > 2 * MemoryAllowance.SUSPECT_BYTES
-        || (unheededBytes > MemoryAllowance.SUSPECT_BYTES / 2 && isHeapFull());
+        || (unheededBytes > MemoryAllowance.SUSPECT_BYTES / 2 && isHeapFull(0));
   }
 
   private void requireRoom() {
-    // One concurrent collection can leave much of what an earlier run has dropped.
-    isStopped = isStopped || (isHeapFull() && isFullAfterCollection() && isFullAfterCollection());
+    isStopped = isStopped || staysFull();
     if (isStopped) {
-      throw new OutOfMemoryError("this run has left less than a quarter of the node's heap");
+      throw refusal();
     }
     brake.withdrawOrder();
     awaitsAcquittal = false;
+  }
+
+  /**
+   * One concurrent collection can leave much of what an earlier run has dropped, and it leaves all
+   * garbage that is made meanwhile. So others who ask must wait, and that garbage is counted out.
+   */
+  static synchronized boolean staysFull() {
+    for (int collections = 1; isHeapFull(0); collections++) {
+      long beforeBytes = THREADS.getTotalThreadAllocatedBytes();
+      System.gc();
+      long newBytes = THREADS.getTotalThreadAllocatedBytes() - beforeBytes;
+      if (collections > 1 && isHeapFull(collections < MOST_COLLECTIONS ? newBytes : 0)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static OutOfMemoryError refusal() {
+    return new OutOfMemoryError("this run has left less than a quarter of the node's heap");
   }
 
   private long allocatedBytes() {
     return THREADS.getThreadAllocatedBytes(brake.threadId()) - startBytes;
   }
 
-  private static boolean isFullAfterCollection() {
-    System.gc();
-    return isHeapFull();
-  }
-
-  private static boolean isHeapFull() {
+  private static boolean isHeapFull(long exceptBytes) {
     Runtime heap = Runtime.getRuntime();
-    return heap.totalMemory() - heap.freeMemory() > heap.maxMemory() / 4 * 3;
+    return heap.totalMemory() - heap.freeMemory() - exceptBytes > heap.maxMemory() / 4 * 3;
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.log.disk.DiskFullException;
 import io.tidemark.server.app.CallQuarantine;
 import io.tidemark.server.app.HeapShare;
 import io.tidemark.server.app.MemoryAllowance;
+import io.tidemark.server.app.OtherThreads;
 import io.tidemark.store.os.Brake;
 import io.tidemark.store.txn.time.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -31,7 +33,7 @@ final class CallWatcher implements AutoCloseable {
   private static final long LOOK_NANOS = Duration.ofMillis(10).toNanos();
 
   /** When a run was first seen, and what it has allocated since. */
-  private record FirstSeen(long nanos, HeapShare heap) {}
+  private record FirstSeen(long nanos, HeapShare heap, OtherThreads.Reading others) {}
 
   private final CallMonitor monitor;
   private final CallQuarantine quarantine;
@@ -39,7 +41,12 @@ final class CallWatcher implements AutoCloseable {
   private final Duration timeLimit;
   private final Runnable tellPeers;
   private final RateLimiter warnings = RateLimiter.create(0.1);
+  private final OtherThreads otherThreads = new OtherThreads();
   private final DutyLoop loop;
+
+  /** A run can fill the heap while a file is synced, so the looks do not wait for that. */
+  private final DutyLoop saver;
+
   private Map<RunningCall, FirstSeen> seen = Map.of();
 
   CallWatcher(
@@ -55,14 +62,19 @@ final class CallWatcher implements AutoCloseable {
     this.timeLimit = timeLimit;
     this.tellPeers = tellPeers;
     loop = new DutyLoop("call-watcher", this::look, onFailure);
+    saver = new DutyLoop("call-saver", this::save, onFailure);
     loop.start();
+    saver.start();
   }
 
   /** A node that is stopped on purpose was killed by no call. */
   @Override
   public void close() {
     loop.close();
+    saver.close();
+    otherThreads.close();
     suspect(Set.of(), Set.of());
+    var _ = save();
   }
 
   private long look() {
@@ -70,15 +82,19 @@ final class CallWatcher implements AutoCloseable {
     Map<RunningCall, FirstSeen> running = new HashMap<>();
     Set<String> greedy = new HashSet<>();
     Set<String> threats = new HashSet<>();
-    for (RunningCall call : monitor.running()) {
+    List<RunningCall> calls = monitor.running();
+    otherThreads.look(calls.stream().anyMatch(seen::containsKey));
+    for (RunningCall call : calls) {
       FirstSeen first =
           Objects.requireNonNullElseGet(
-              seen.get(call), () -> new FirstSeen(nowNanos, new HeapShare(call.brake())));
+              seen.get(call),
+              () -> new FirstSeen(nowNanos, new HeapShare(call.brake()), otherThreads.reading()));
       running.put(call, first);
       first.heap().look();
-      if (first.heap().isLarge()) {
+      boolean mayUseOthers = otherThreads.isThreatSince(first.others());
+      if (mayUseOthers || first.heap().isLarge()) {
         greedy.add(call.fingerprint());
-        if (first.heap().isThreat()) {
+        if (mayUseOthers || first.heap().isThreat()) {
           threats.add(call.fingerprint());
         }
       }
@@ -107,11 +123,15 @@ final class CallWatcher implements AutoCloseable {
             greedy);
       }
     }
+  }
+
+  private long save() {
     try {
       quarantine.save();
     } catch (UncheckedIOException | DiskFullException e) {
       warn("The calls that may kill a node cannot be saved: {}", e.toString());
     }
+    return LOOK_NANOS;
   }
 
   private void warn(String format, Object... arguments) {

@@ -46,6 +46,8 @@ public final class Node implements AutoCloseable {
   private static final int MOST_BAD_WRITES = 3;
   private static final long BAD_WRITES_COUNT_NANOS = Duration.ofMinutes(10).toNanos();
 
+  private final FailureHandler failures =
+      new FailureHandler(this::failed, () -> Runtime.getRuntime().halt(FAILURE_EXIT_CODE));
   private final Queue<Long> badWritesNanos = new ConcurrentLinkedQueue<>();
   private final Path configFile;
   private final NodeTls tls;
@@ -93,7 +95,7 @@ public final class Node implements AutoCloseable {
   public static Node start(Path configFile) throws IOException {
     Compression.load();
     var node = openOnceThereIsSpace(configFile);
-    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> node.failed(failure));
+    Thread.setDefaultUncaughtExceptionHandler(node.failures);
     node.supervisor.start();
     LOG.info("Node {} of cluster {} is listening", node.config.name(), node.config.cluster());
     return node;
@@ -167,7 +169,7 @@ public final class Node implements AutoCloseable {
                 clock,
                 storage,
                 Node.this::reopenSoon,
-                Node.this::failed);
+                failures::failed);
           }
         };
     return new StartupRecovery(folder, witness, !withKnownAddresses().peers().isEmpty(), parts)

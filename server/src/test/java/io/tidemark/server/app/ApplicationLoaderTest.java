@@ -10,6 +10,7 @@ import com.google.common.base.Splitter;
 import com.google.common.reflect.ClassPath;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.store.os.Brake;
+import io.tidemark.store.os.ContextLoader;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.charset.StandardCharsets;
@@ -20,9 +21,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import javax.tools.ToolProvider;
 import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.Test;
@@ -99,6 +103,106 @@ class ApplicationLoaderTest {
       var endless = (Runnable) loader.loadClass("Endless").getConstructor().newInstance();
 
       assertThat(overrun(loader, endless)).succeedsWithin(Duration.ofMinutes(1));
+    }
+  }
+
+  /** Each of the statements takes 8 bytes. */
+  private static String longMethod(int statements, int loops) {
+    return """
+        public class Lengthy implements java.util.concurrent.Executor {
+          static int sum;
+          public void execute(Runnable stop) {
+            stop.run();
+            for (int i = 0; i < 2; i++) { %s %s }
+          }
+        }
+        """
+        .formatted("sum++;".repeat(statements), "while (sum < 0) stop.run();".repeat(loops));
+  }
+
+  @Test
+  void aLongMethodIsStoppedToo(@TempDir Path folder) throws Exception {
+    try (var loader = load(folder, "Lengthy", longMethod(3500, 1))) {
+      var lengthy = (Executor) loader.loadClass("Lengthy").getConstructor().newInstance();
+      var brake = new Brake();
+
+      Throwable thrown = catchThrowable(() -> lengthy.execute(brake::stop));
+      brake.end();
+
+      assertThat(thrown).hasMessageContaining("past its time limit");
+    }
+  }
+
+  @Test
+  void oneThatHasNoRoomForBrakesStillRuns(@TempDir Path folder) throws Exception {
+    try (var loader = load(folder, "Lengthy", longMethod(3500, 300))) {
+      var lengthy = (Executor) loader.loadClass("Lengthy").getConstructor().newInstance();
+
+      assertThatCode(() -> lengthy.execute(() -> {})).doesNotThrowAnyException();
+    }
+  }
+
+  private static final int SUSPECT_BYTES = 32 << 20;
+  private static final String SPREADER =
+      """
+      import java.util.concurrent.*;
+      public class Spreader implements java.util.function.LongFunction<Object> {
+        static volatile Object kept;
+        static void loop(long mib) { while (mib-- > 0) kept = new byte[1 << 20]; }
+        public Object apply(long mib) {
+          return CompletableFuture.runAsync(() -> loop(mib), %s).join();
+        }
+      }
+      """;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ForkJoinPool.commonPool()::execute",
+        "task -> new Thread(task).start()",
+        "Thread::startVirtualThread"
+      })
+  void aRunsOtherThreadsFailOnlyIfTheHeapStaysFull(String threads, @TempDir Path folder)
+      throws Exception {
+    var isFull = new AtomicBoolean();
+    long mib = 100;
+    try (var loader = load(folder, "Spreader", SPREADER.replace("%s", threads));
+        var _ = ContextLoader.use(loader);
+        var others = new OtherThreads(SUSPECT_BYTES, isFull::get)) {
+      var spreader = (LongFunction<?>) loader.loadClass("Spreader").getConstructor().newInstance();
+      OtherThreads.Reading start = others.reading();
+
+      isFull.set(true);
+      assertThatThrownBy(() -> spreader.apply(mib)).hasCauseInstanceOf(OutOfMemoryError.class);
+      assertThat(others.isThreatSince(start)).isTrue();
+      isFull.set(false);
+      assertThatCode(() -> spreader.apply(mib)).doesNotThrowAnyException();
+    }
+  }
+
+  /** This class is not rewritten, and so stands for the JDK. */
+  @Test
+  void otherThreadsThatFindRoomAreAThreatOnlyIfTheyObeyNoBrake(@TempDir Path folder)
+      throws Exception {
+    try (var loader = load(folder, "Spreader", SPREADER.replace("%s", "Runnable::run"));
+        var _ = ContextLoader.use(loader);
+        var own = Executors.newSingleThreadExecutor();
+        var others = new OtherThreads(SUSPECT_BYTES, () -> false)) {
+      var spreader = (LongFunction<?>) loader.loadClass("Spreader").getConstructor().newInstance();
+      own.submit(() -> spreader.apply(1)).get();
+      others.look(true);
+      OtherThreads.Reading start = others.reading();
+
+      own.submit(() -> spreader.apply(5L * (SUSPECT_BYTES >> 20))).get();
+      others.look(true);
+      assertThat(others.isThreatSince(start)).isFalse();
+
+      for (int i = 0; i < 5; i++) {
+        own.submit(() -> new byte[SUSPECT_BYTES]).get();
+      }
+      others.look(true);
+      assertThat(others.isThreatSince(start)).isTrue();
+      assertThat(others.isThreatSince(others.reading())).isFalse();
     }
   }
 

@@ -1,11 +1,16 @@
 package io.tidemark.store.embedded;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.base.Strings;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -27,13 +32,21 @@ final class ClassPath {
 
   private final Map<File, Long> checksums = new LinkedHashMap<>();
 
-  private ClassPath() {}
+  private final Instant started;
 
-  /** Changes with any of the jars. Empty if classes can come from anywhere else. */
-  static Optional<String> fingerprint(String classPath) {
-    var jars = new ClassPath();
+  private ClassPath(Instant started) {
+    this.started = started;
+  }
+
+  /**
+   * Changes with any of the jars. Empty if classes can come from anywhere else, or if a jar has
+   * been replaced since the program started, which may thus be running the former one.
+   */
+  static Optional<String> fingerprint(String classPath, Instant started) {
+    var jars = new ClassPath(started);
     try {
       for (String entry : Splitter.on(File.pathSeparator).split(classPath)) {
+        jars.requireUnchanged(Path.of(entry));
         jars.add(new File(entry).getCanonicalFile());
       }
     } catch (IOException | IllegalArgumentException noJar) {
@@ -49,6 +62,7 @@ final class ClassPath {
     try (var jar = new JarFile(file)) {
       checksums.put(
           file, jar.stream().mapToLong(ZipEntry::getCrc).reduce(0, (sum, crc) -> 31 * sum + crc));
+      requireUnchanged(file.toPath());
       for (String url : URLS.split(addedBy(jar.getManifest()))) {
         if (URL_SYNTAX.matchesAnyOf(url)) {
           throw new IOException(url + " is more than a path");
@@ -61,6 +75,26 @@ final class ClassPath {
         }
       }
     }
+  }
+
+  /** A release may also be put in place by moving a folder, or by changing a link. */
+  private void requireUnchanged(Path file) throws IOException {
+    var _ = file.toRealPath(); // Refuses a circle of links.
+    for (Path part = file.toAbsolutePath(); part.getParent() != null; part = part.getParent()) {
+      // A folder changes with each new file in it, but a move also changes the folder above.
+      if (hasChanged(part)
+          && (!Files.isDirectory(part, NOFOLLOW_LINKS) || hasChanged(part.resolve("..")))) {
+        throw new IOException(part + " has changed");
+      }
+      if (Files.isSymbolicLink(part)) {
+        requireUnchanged(part.resolveSibling(Files.readSymbolicLink(part)));
+      }
+    }
+  }
+
+  private boolean hasChanged(Path file) throws IOException {
+    var changed = (FileTime) Files.getAttribute(file, "unix:ctime", NOFOLLOW_LINKS);
+    return changed.toInstant().isAfter(started);
   }
 
   private static String addedBy(@Nullable Manifest manifest) {

@@ -14,6 +14,8 @@ import io.tidemark.store.app.HeldVersions;
 import io.tidemark.store.app.Library;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
+import java.lang.management.ManagementFactory;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -76,7 +78,8 @@ record OwnCode(String version, ApplicationVersion code) implements Library {
     boolean isOnClassPath =
         ClassLoader.getSystemClassLoader().equals(type.getClassLoader())
             && !type.getModule().isNamed();
-    return ClassPath.fingerprint(System.getProperty("java.class.path", ""))
+    Instant started = Instant.ofEpochMilli(ManagementFactory.getRuntimeMXBean().getStartTime());
+    return ClassPath.fingerprint(System.getProperty("java.class.path", ""), started)
         .filter(_ -> isOnClassPath)
         .orElseGet(() -> UUID.randomUUID().toString());
   }

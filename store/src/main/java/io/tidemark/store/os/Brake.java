@@ -1,8 +1,12 @@
 package io.tidemark.store.os;
 
+import com.google.common.collect.MapMaker;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets another thread act on one run of an application's code. Java cannot stop a thread, so a node
@@ -26,12 +30,30 @@ public final class Brake {
   /** A bit for each thread ID with an order, modulo 64, so that a stuck run slows few others. */
   private static volatile long ordered;
 
+  /** The threads that have ever had a run. A jar's code reaches any other only by itself. */
+  private static final Set<Thread> RUNNERS =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
+
+  /** Most of their IDs, each in its {@linkplain #slotOf slot}, which is far cheaper to ask. */
+  private static final long[] RUNNER_IDS = new long[4096];
+
+  private static volatile @Nullable Runnable orderToOthers;
+
   private final Thread thread = Thread.currentThread();
   private boolean isOver;
   private boolean wasApplied;
 
   /** Make it on the thread of the run. */
-  public Brake() {}
+  public Brake() {
+    if (RUNNER_IDS[slotOf(thread)] != thread.threadId()) {
+      RUNNERS.add(thread);
+      RUNNER_IDS[slotOf(thread)] = thread.threadId();
+    }
+  }
+
+  public static boolean hasRuns(Thread thread) {
+    return RUNNERS.contains(thread);
+  }
 
   public long threadId() {
     return thread.threadId();
@@ -74,6 +96,13 @@ public final class Brake {
     }
   }
 
+  /**
+   * Gives an order to every thread that has no runs, or withdraws it. A few that have get it too.
+   */
+  public static void orderOtherThreads(@Nullable Runnable action) {
+    orderToOthers = action;
+  }
+
   /** For the thread of the run. */
   public void withdrawOrder() {
     synchronized (LOCK) {
@@ -91,13 +120,20 @@ public final class Brake {
     }
   }
 
-  /** Costs one read while no run has an order. */
+  /** Costs a run a few reads, unless it has an order. */
   public static void obey() {
-    if (ordered != 0 && (ordered & bitOf(Thread.currentThread())) != 0) {
-      Runnable order = ORDERS.get(Thread.currentThread());
-      if (order != null && !INITIALISING.containsKey(Thread.currentThread())) {
-        order.run();
-      }
+    Thread thread = Thread.currentThread();
+    if ((ordered & bitOf(thread)) != 0) {
+      carryOut(ORDERS.get(thread));
+    }
+    if (RUNNER_IDS[slotOf(thread)] != thread.threadId()) {
+      carryOut(orderToOthers);
+    }
+  }
+
+  private static void carryOut(@Nullable Runnable order) {
+    if (order != null && !INITIALISING.containsKey(Thread.currentThread())) {
+      order.run();
     }
   }
 
@@ -125,6 +161,10 @@ public final class Brake {
 
   private static void noteOrders() {
     ordered = ORDERS.keySet().stream().mapToLong(Brake::bitOf).reduce(0, (all, bit) -> all | bit);
+  }
+
+  private static int slotOf(Thread thread) {
+    return (int) thread.threadId() & (RUNNER_IDS.length - 1);
   }
 
   private static long bitOf(Thread thread) {

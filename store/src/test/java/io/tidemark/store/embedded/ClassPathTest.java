@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
@@ -13,6 +15,8 @@ import java.util.jar.Manifest;
 import java.util.zip.ZipEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClassPathTest {
   @TempDir Path folder;
@@ -79,6 +83,33 @@ class ClassPathTest {
     assertThat(fingerprint()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"new/app.jar, old/app.jar", "new, old", "next, current"})
+  void whatIsPutInPlaceWhileTheProgramRunsIsNotTakenForItsCode(String from, String to)
+      throws IOException {
+    for (String release : List.of("old", "new")) {
+      Files.createDirectory(folder.resolve(release));
+      jar(release + "/app.jar", "", release);
+    }
+    Files.createSymbolicLink(folder.resolve("current"), Path.of("old"));
+    Files.createSymbolicLink(folder.resolve("next"), Path.of("new"));
+    String classPath = folder.resolve("current/app.jar").toString();
+    Instant started = Instant.now();
+    while (!timeOfANewFile().isAfter(started)) {
+      Thread.onSpinWait();
+    }
+
+    Files.move(folder.resolve(to), folder.resolve("former"));
+    Files.move(folder.resolve(from), folder.resolve(to));
+
+    assertThat(ClassPath.fingerprint(classPath, started)).isEmpty();
+    assertThat(ClassPath.fingerprint(classPath, Instant.MAX)).isPresent();
+  }
+
+  private Instant timeOfANewFile() throws IOException {
+    return Files.getLastModifiedTime(Files.writeString(folder.resolve("now"), "x")).toInstant();
+  }
+
   private void assertThatAChangeShows(String name) throws IOException {
     jar(name, "", "by city");
     Optional<String> before = fingerprint();
@@ -87,7 +118,7 @@ class ClassPathTest {
   }
 
   private Optional<String> fingerprint() {
-    return ClassPath.fingerprint(folder.resolve("app.jar").toString());
+    return ClassPath.fingerprint(folder.resolve("app.jar").toString(), Instant.MAX);
   }
 
   private void jar(String name, String added, String content) throws IOException {

@@ -156,6 +156,9 @@ final class TransactionContext implements StoredTransaction {
     this.readWriteSet = new ReadWriteSet(snapshot, reads, predicted, this::step);
     this.hasForecast = !predicted.isEmpty();
     this.requestId = request.requestId();
+    if (attempt.isEmbedded) { // No other store could run it sooner.
+      processorWait = options.nanoClock().processorWaitFromNow();
+    }
   }
 
   void findRightsIn(Reader state) {

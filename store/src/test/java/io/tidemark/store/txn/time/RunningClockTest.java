@@ -15,9 +15,11 @@ import io.tidemark.store.Store;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.os.Scheduler;
 import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.RunClock;
 import io.tidemark.store.txn.TransactionOptions;
+import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
@@ -32,6 +34,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -99,6 +102,24 @@ class RunningClockTest {
   /** It needs 20 ms, at the lowest priority, on a processor that another thread keeps busy. */
   @Test
   void aQueryThatWaitsAsLongForAProcessorIsNotBlamed() throws Exception {
+    assertThat(starved(RunningClockTest::query).body().asUtf8()).isEqualTo("7");
+  }
+
+  @Test
+  void norIsAnEmbeddedTransaction() throws Exception {
+    assertThat(starved(RunningClockTest::runEmbedded)).isInstanceOf(Prepared.Ending.Ran.class);
+  }
+
+  private static Prepared.Ending runEmbedded(RunClock timedBy, Runnable body) {
+    var options = TransactionOptions.DEFAULT.withClocks(InstantSource.system(), timedBy);
+    var request =
+        Request.of(new Principal("owner", Role.ADMIN), new Operation.Inline(_ -> body.run()));
+    try (Snapshot now = new Store(new MemoryEngine(), WindowLimits.defaults()).snapshot()) {
+      return new Preparer(Catalog.of(List.of()), options).prepareEmbedded(now, request, "").ending;
+    }
+  }
+
+  private <T> T starved(BiFunction<RunClock, Runnable, T> run) throws Exception {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     var working = new CountDownLatch(1);
     var done = new AtomicBoolean();
@@ -117,8 +138,8 @@ class RunningClockTest {
             }
             done.set(true);
           };
-      Future<Result> answer =
-          reader.submit(() -> query(RunClock.of(clock::nowNanos, clock::roughNanos), work));
+      Future<T> answer =
+          reader.submit(() -> run.apply(RunClock.of(clock::nowNanos, clock::roughNanos), work));
       working.await();
       // The node's clock runs 25 times as fast as the real one.
       hog.execute(
@@ -129,7 +150,7 @@ class RunningClockTest {
             }
           });
 
-      assertThat(answer.get().body().asUtf8()).isEqualTo("7");
+      return answer.get();
     }
   }
 

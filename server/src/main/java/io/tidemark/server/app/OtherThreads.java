@@ -1,0 +1,166 @@
+package io.tidemark.server.app;
+
+import com.google.common.collect.MapMaker;
+import com.sun.management.ThreadMXBean;
+import io.tidemark.store.os.Brake;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Does for the threads that applications use by themselves, as in a parallel stream, what {@link
+ * HeapShare} does for a run's own. Nothing says for which run such a thread works, and many of them
+ * fill a heap between two looks. So each counts for itself, and looks at the heap far sooner.
+ *
+ * <p>One thread at a time may look.
+ */
+public final class OtherThreads implements AutoCloseable {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  /** Asking for its count costs a thread as much as this many short loops. */
+  private static final int LONGEST_STRIDE = 64;
+
+  private final long threatBytes;
+  private final long betweenLooksBytes;
+  private final BooleanSupplier staysFull;
+  private final Map<Thread, Account> accounts = new MapMaker().weakKeys().makeMap();
+
+  /** Only a cache, since the common pool erases its threads' locals between tasks. */
+  private final ThreadLocal<Account> own =
+      ThreadLocal.withInitial(
+          () -> accounts.computeIfAbsent(Thread.currentThread(), _ -> new Account()));
+
+  private final AtomicLong refusals = new AtomicLong();
+
+  /** What each of the threads had allocated when it last found room, or was first seen. */
+  private final Map<Thread, Long> heededBytes = new ConcurrentHashMap<>();
+
+  private long unheededBytes;
+
+  public OtherThreads() {
+    this(MemoryAllowance.SUSPECT_BYTES, HeapShare::staysFull);
+  }
+
+  OtherThreads(long suspectBytes, BooleanSupplier staysFull) {
+    this.threatBytes = 4 * suspectBytes;
+    this.betweenLooksBytes = suspectBytes / 64;
+    this.staysFull = staysFull;
+    Brake.orderOtherThreads(() -> own.get().step());
+  }
+
+  /** Call it about a hundred times a second. */
+  public void look(boolean isAnyRunLong) {
+    if (isAnyRunLong) {
+      unheededBytes = countUnheeded();
+    } else {
+      unheededBytes = 0;
+      heededBytes.clear();
+    }
+  }
+
+  /**
+   * What they have done so far.
+   *
+   * @param unheededBytes allocated in code that obeys no brake, while some run has been long
+   */
+  public record Reading(long unheededBytes, long refusals) {}
+
+  public Reading reading() {
+    return new Reading(unheededBytes, refusals.get());
+  }
+
+  /** Whether a run that began at this reading may be using them to fill the heap. */
+  public boolean isThreatSince(Reading earlier) {
+    return refusals.get() > earlier.refusals()
+        || unheededBytes - earlier.unheededBytes() > threatBytes;
+  }
+
+  @Override
+  public void close() {
+    Brake.orderOtherThreads(null);
+  }
+
+  private long countUnheeded() {
+    ThreadGroup all = Thread.currentThread().getThreadGroup();
+    while (all.getParent() != null) {
+      all = all.getParent();
+    }
+    var threads = new Thread[THREADS.getThreadCount()];
+    heededBytes.keySet().removeIf(thread -> !thread.isAlive());
+
+    long sum = 0;
+    for (Thread thread : Arrays.copyOf(threads, all.enumerate(threads))) {
+      if (mayServeAJar(thread)) {
+        long bytes = THREADS.getThreadAllocatedBytes(thread.threadId());
+        sum += Math.max(0, bytes - heededBytes.computeIfAbsent(thread, _ -> bytes));
+      }
+    }
+    return sum;
+  }
+
+  /** Whether one of these threads has ended in a jar's code. The node can do without it. */
+  public static boolean hasFailedInAJar(Thread thread, Throwable failure) {
+    return mayServeAJar(thread)
+        && Arrays.stream(failure.getStackTrace())
+            .anyMatch(frame -> ApplicationLoader.NAME.equals(frame.getClassLoaderName()));
+  }
+
+  /** A thread has the context class loader of the code that made it. */
+  private static boolean mayServeAJar(Thread thread) {
+    boolean isCommon =
+        thread instanceof ForkJoinWorkerThread worker
+            && worker.getPool().equals(ForkJoinPool.commonPool());
+    return (isCommon || thread.getContextClassLoader() instanceof ApplicationLoader)
+        && !Brake.hasRuns(thread);
+  }
+
+  /** Threads that have waited for the same collection share its result. */
+  private void requireRoom() {
+    long before = refusals.get();
+    synchronized (this) {
+      if (refusals.get() == before && staysFull.getAsBoolean()) {
+        refusals.incrementAndGet();
+      }
+    }
+    if (refusals.get() != before) {
+      throw HeapShare.refusal();
+    }
+  }
+
+  /** One thread's count. After a refusal, its next call or loop looks at the heap again. */
+  private final class Account {
+    private long countedBytes = THREADS.getCurrentThreadAllocatedBytes();
+    private long owedBytes;
+    private int stride = 1;
+    private int stepsLeft;
+
+    void step() {
+      if (stepsLeft > 0) {
+        stepsLeft--;
+        return;
+      }
+      long bytes = THREADS.getCurrentThreadAllocatedBytes();
+      long notableBytes = betweenLooksBytes / LONGEST_STRIDE;
+      // Java keeps no count for a virtual thread.
+      long added = bytes < 0 ? notableBytes : bytes - countedBytes;
+      countedBytes = bytes;
+      owedBytes += added;
+      if (owedBytes >= betweenLooksBytes) {
+        // One of the node's own threads may pass through a jar's code, and must not fail there.
+        if (mayServeAJar(Thread.currentThread()) || ForkJoinTask.inForkJoinPool()) {
+          requireRoom();
+        }
+        owedBytes = 0;
+        heededBytes.replace(Thread.currentThread(), bytes);
+      }
+      stride = added < notableBytes ? Math.min(2 * stride, LONGEST_STRIDE) : 1;
+      stepsLeft = stride - 1;
+    }
+  }
+}
