@@ -45,9 +45,11 @@ passed over it for all other times. The known issue's test then passed. But a st
 On such a state it built a state that opened as sound and **lacked 120 of 300 request IDs**, whose resends would pay twice. `aLoadedStateDividesItsTablesByKeyAndNotByTime` keeps that case.
 The one case that was run on balances was refused by it all the same.
 
-**Why deletes cannot be divided by time.** Say that one state has lost an old table, and the other a newer one. A key has an old row in the second, and nothing readable in the first. Either it lies in the first's lost table, or it was deleted within the second's, and the first has since compacted row and delete away. The readable files can be the same in both cases, so any answer could lose a row or bring one back. Where the first state still has all its deletes, they could settle it. That was not built: the Java binding's reader of single tables hides deletes, and peers would have to send them.
-would help only for tables of about the last 15 minutes. A fix needs each table's span of versions recorded outside it, through every compaction, which is a new stored format. Columns with deletes need more: the Java binding's
-reader of single tables hides deletes, so a row from one state's older tables would come back although the other's newer ones deleted it.
+**Why deletes cannot be divided by time.** Say that one state has lost an old table, and the other a newer one. A key has an old row in the second, and nothing readable in the first. Either it lies in the first's lost table, or it was deleted within the second's, and the first has since compacted row and delete away. The readable files can be the same in both cases, so any answer could lose a row or bring one back.
+
+`MosaicTest.aDeletedRowAndALiveOneCanLeaveTheSameTables` builds two such histories. The states lack different versions, and the first has compacted nothing, since a key that comes and goes within one flush leaves no delete. The tables of balances that are left have the same entries in both, so once the history has expired, no repair is right in both. That does not rule out a repair of particular cases.
+
+A second prototype, which was not kept, took an old row from one state wherever a get in the other failed at its lost table. On the known issue's case it built a state that opened as sound, and had 960 keys of 979. The cause was not looked for.
 
 **Another way, not built.** For a column without deletes, the union of all readable rows is right exactly if it is complete. A count and an order-free hash of the column, stored with each flush, would
 prove that without knowing what a lost table held. It needs one scan of the column in each existing state, must follow the forgetting of IDs, and does nothing for balances. No fix can be whole: rows that lay in the lost table of every node are gone.

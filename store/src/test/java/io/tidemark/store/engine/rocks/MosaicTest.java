@@ -1,9 +1,7 @@
 package io.tidemark.store.engine.rocks;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
@@ -28,6 +26,7 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.SoundTables;
 import io.tidemark.store.history.RangeRepair;
 import io.tidemark.store.history.StateDigest;
+import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,7 +45,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
+import org.rocksdb.SstFileReader;
 
 /** Two replicas that have flushed at different points, and stopped at different versions. */
 class MosaicTest {
@@ -141,6 +144,77 @@ class MosaicTest {
     assertWhole(rig, unusable("behind"), unusable("ahead"));
   }
 
+  /** So no repair is right in both, though the one row in question is sound where it is alive. */
+  @Test
+  void aDeletedRowAndALiveOneCanLeaveTheSameTables() throws Exception {
+    assertThat(loseTwoTables("deleted-", true)).isFalse();
+    assertThat(loseTwoTables("alive-", false)).isTrue();
+
+    for (String replica : List.of("ahead", "behind")) {
+      assertThat(remains("deleted-" + replica)).isNotEmpty().isEqualTo(remains("alive-" + replica));
+    }
+  }
+
+  /**
+   * One replica loses its table of versions 1 and 2, and the other its tables of 3 and 4, in which
+   * a key came and went. Returns whether the row "k" of version 1 is alive at the end.
+   */
+  private boolean loseTwoTables(String prefix, boolean deletes) throws IOException {
+    byte[] key = Rig.key(Rig.BALANCES, "k");
+    byte[] fleeting = deletes ? key : Rig.key(Rig.BALANCES, "m");
+    List<Consumer<BatchWriter>> steps =
+        List.of(
+            writer -> writer.insert(key, new byte[8]),
+            writer -> writer.write(fleeting, null),
+            writer -> writer.insert(fleeting, new byte[8]),
+            writer -> writer.write(fleeting, null));
+    Rig rig = new Rig(temp.resolve(prefix + "ahead"), Rig.SMALLEST);
+    try (rig;
+        var behind = RocksEngine.open(temp.resolve(prefix + "behind"), Rig.SMALLEST)) {
+      for (int seqno = 1; seqno <= steps.size(); seqno++) {
+        Consumer<BatchWriter> ends =
+            writer ->
+                List.of("a", "z")
+                    .forEach(end -> writer.write(Rig.key(Rig.BALANCES, end), new byte[8]));
+        List<TxBatch> batch = List.of(rig.prepare(steps.get(seqno - 1).andThen(ends)));
+        rig.engine.apply(batch);
+        behind.apply(batch);
+        behind.flush();
+        if (seqno % 2 == 0) {
+          rig.engine.flush();
+        } else if (seqno == 3) {
+          joinTheNewest(new ColumnFiles(behind.state().database(), Column.SMALL));
+        }
+      }
+    }
+    Files.delete(byAge(tables(prefix + "ahead", Column.SMALL)).getFirst());
+    for (Path file : byAge(tables(prefix + "behind", Column.SMALL)).subList(1, 3)) {
+      Files.delete(file);
+    }
+    try (View end = rig.model.view()) {
+      return end.get(key) != null;
+    }
+  }
+
+  /** The entries of each table of balances that is left. The count includes deletes. */
+  private List<String> remains(String replica) throws RocksDBException {
+    List<String> entries = new ArrayList<>();
+    for (Path file : byAge(tables(replica, Column.SMALL)).stream().filter(Files::exists).toList()) {
+      try (var options = new Options();
+          var reading = new ReadOptions();
+          var table = new SstFileReader(options)) {
+        table.open(file.toString());
+        entries.add(table.getTableProperties().getNumEntries() + " entries");
+        try (var rows = table.newIterator(reading)) {
+          for (rows.seekToFirst(); rows.isValid(); rows.next()) {
+            entries.add(Bytes.wrap(rows.key()) + "=" + Bytes.wrap(rows.value()));
+          }
+        }
+      }
+    }
+    return entries;
+  }
+
   /** A compaction drops the delete, as a later write hides it. That write is then lost. */
   @Test
   void aRowThatALostTableHadHiddenDoesNotComeBack() throws Exception {
@@ -193,13 +267,34 @@ class MosaicTest {
           default -> {}
         }
       }
+      // Whatever was compacted in the background, the log can stand in for the newest table.
+      rig.engine.state().database().endCompactions();
+      rig.engine.flush();
+      for (int more = 0; more < 20; more++) {
+        try (View before = rig.model.view()) {
+          log.add(rig.prepare(writer -> transact(writer, before)));
+        }
+        rig.engine.apply(List.of(log.getLast()));
+      }
     }
     Column column = columns.get(random.nextInt(columns.size()));
-    spoilSome(byAge(tables("ahead", column)).reversed().stream().limit(3).toList(), 1);
+    List<Path> newestFirst = byAge(tables("ahead", column)).reversed();
 
-    try (RewoundState rewound = rewound("ahead", 1).orElse(null)) {
-      assumeTrue(rewound != null, "the table has rows of the first flush");
-      assertWholeFrom(requireNonNull(rewound).reach().least(), rig, rewound);
+    for (Path table : newestFirst.stream().limit(4).toList()) {
+      byte[] sound = Files.readAllBytes(table);
+      spoil(table);
+      try (RewoundState rewound = rewound("ahead", 1).orElse(null)) {
+        if (rewound == null) {
+          assertThat(table)
+              .as("a table with rows of the first flush")
+              .isNotEqualTo(newestFirst.getFirst());
+        } else {
+          assertWholeFrom(rewound.reach().least(), rig, rewound);
+        }
+      }
+      Files.write(table, sound);
+      Trees.delete(temp.resolve("links1"));
+      Trees.delete(temp.resolve("whole"));
     }
   }
 

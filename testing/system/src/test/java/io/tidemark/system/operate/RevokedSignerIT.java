@@ -46,9 +46,9 @@ class RevokedSignerIT {
 
   @Test
   void aRevocationThatTheFolderHadListedBeforeCounts() throws IOException {
-    assertThat(shell.run("tidemark backup --check --dir c saved").output())
+    assertThat(shell.run("tidemark backup --check --authority c/certs/ca.pem saved").output())
         .contains("was revoked before");
-    assertThat(shell.run("tidemark export --check --dir c extract").output())
+    assertThat(shell.run("tidemark export --check --authority c/certs/ca.pem extract").output())
         .contains("signer is revoked")
         .doesNotContain("damaged");
   }
