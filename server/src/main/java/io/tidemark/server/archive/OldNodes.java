@@ -71,7 +71,7 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
 
   /** Two nodes cannot listen on one address of loopback. Any other may name two machines. */
   private List<Address> thatCanRun(Succession succession) throws IOException {
-    if (parent.peers().isEmpty() || succession.lastOtherOwner() > parent.incarnation()) {
+    if (parent.peers().isEmpty() || succession.lastOtherOwner() != parent.incarnation()) {
       throw refusal("this cluster's folder does not list the nodes that last had the archive");
     }
     return parent.peers().stream()

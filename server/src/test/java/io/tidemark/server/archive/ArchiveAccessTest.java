@@ -432,6 +432,9 @@ class ArchiveAccessTest {
     }
     assertThatThrownBy(() -> oldNodes().stop(succession, grown))
         .hasMessageContaining("does not list");
+    var rehearsal = new ParentCluster(7, List.of("a:1"), TxId.ZERO, 0);
+    assertThatThrownBy(() -> new OldNodes(rehearsal, List.of()).stop(succession, grown))
+        .hasMessageContaining("does not list");
     succession.takeOver(RESTORED_AT, CUT, RESTORED_AT);
     Succession sibling = Succession.of(archive.in(2 * RESTORED_AT));
     assertThatThrownBy(() -> oldNodes("a:1").stop(sibling, grown))
