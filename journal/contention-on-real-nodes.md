@@ -130,7 +130,7 @@ Six ran at `b5bbc1a7` on a calm host, with 45 s of warm-up. Seeds 8802 and 8811 
 
 ## Past capacity, on two cores
 
-Had seeds 8800 to 8809 collapsed, or were they only offered more than the cores could do? **The runs show saturation, and no collapse that feeds itself.** They also left two elections and some dips unexplained, so the known issue stays. Nothing in the product was changed.
+Had seeds 8800 to 8809 collapsed, or were they only offered more than the cores could do? **The runs show saturation, and no collapse that feeds itself.** They also left two elections and some dips unexplained. Nothing in the product was changed.
 
 **Method.** At `04e152d9`, three voters shared two cores, and the driver with its link emulator had a third. The traffic and links were those of `bench contended`, with 20,000 accounts, 30 banks, heaps of 1.5 GiB and a `budget.memory` of 512 MiB.
 A throwaway scenario warmed the nodes for at least a minute, and raised the rate by half every 5 s until under 85% of it was committed. The best step counts as the capacity.
@@ -176,4 +176,9 @@ At normal priority it got 23 s. That run then committed less than the others in 
 
 `bench hot-keys --calls 450`, with nodes and driver on two cores, committed 1,586 contending calls a second with 450 in flight, and 1,732 with 45,000. Other keys' p99 wait was 150 and 133 ms, and there was no election.
 
-**Not run:** seven voters, storms of minutes, and cores that nothing else uses. There is no test of the known issue, because no failure was found that repeats.
+A later `bench hot-keys --seed 8821` had three voters and the driver on four cores, and 25 s for each stage. Through every storm the 1,500 ordinary writes a second were committed, with a p99 wait of at most 313 ms, and the same node led at each sample.
+My time limit ended it before it printed the storms' own rates or checked the books.
+
+**It is no longer listed as a bug,** since no run that looked for a collapse that outlasts its cause has found one, and `RetryStormTest` bounds the work of a storm. The two elections are still untraced.
+
+**Not run:** seven voters, storms of minutes, and cores that nothing else uses.

@@ -8,8 +8,10 @@ Kind: promise. State: fixed.
 
 **Cause.** The guard against ditto marks took any later line that looks like an account for a swallowed one. Here that line held the row's own account.
 
-**Fix.** A later line is refused if it names another account, or if an earlier line has named one too.
+**Fix.** The guard passes a row whose only cell of several lines is its first, if that has no delimiter and so cannot hold another row. With a delimiter it cannot be told from an unclosed quotation mark, so the error says to move the column.
 
-**Test.** `AccountSheetTest.aFirstCellOfTwoLinesSwallowsNothing`. The test of ditto marks has three more sheets, with the marks in the first column.
+**A failed try.** I first excused any later line that named the row's own account. A second tester then lost an account to `"Smith, John`, whose comma had shifted the swallowed line's columns.
+
+**Test.** `AccountSheetTest.aFirstCellOfTwoLinesSwallowsNothing`. The test of ditto marks has four more sheets, with the marks in the first column.
 
 **Cost.** None.

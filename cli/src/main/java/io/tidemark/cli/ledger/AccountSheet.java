@@ -17,7 +17,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -185,19 +184,19 @@ final class AccountSheet {
 
   /** A lone quotation mark, such as a ditto, makes one cell of all that lies before the next. */
   private static void requireOneAccount(SheetHeader header, CSVRecord row) throws IOException {
-    if (row.stream().noneMatch(cell -> cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0)) {
+    List<String> broken =
+        row.stream().filter(cell -> cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0).toList();
+    String delimiter = header.format().getDelimiterString();
+    // A first cell that has taken in another row has that row's delimiters.
+    if (broken.isEmpty()
+        || (broken.equals(List.of(row.get(0))) && !row.get(0).contains(delimiter))) {
       return;
     }
-    String text = String.join(header.format().getDelimiterString(), row.values());
-    List<String> lines = text.lines().toList();
-    boolean hasOne = header.looksLikeAccount(lines.getFirst());
-    for (String later : lines.subList(1, lines.size())) {
-      Optional<String> account = header.accountOn(later);
-      if (account.isPresent() && (hasOne || !account.get().equals(header.accountName(row)))) {
+    for (String later : String.join(delimiter, row.values()).lines().skip(1).toList()) {
+      if (header.looksLikeAccount(later)) {
         throw new IllegalArgumentException(
-            "a quotation mark takes another account's line into this row; remove or close it");
+            "a quotation mark takes another account's line into this row; remove or close it. If the cell does have several lines, move its column to the end");
       }
-      hasOne |= account.isPresent();
     }
   }
 

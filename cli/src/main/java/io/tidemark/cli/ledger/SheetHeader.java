@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
@@ -166,23 +165,16 @@ record SheetHeader(
 
   /** Whether a line, taken alone, has an account's name, and a currency or a balance. */
   boolean looksLikeAccount(String text) throws IOException {
-    return accountOn(text).isPresent();
-  }
-
-  /** The name of the account that such a line seems to open. */
-  Optional<String> accountOn(String text) throws IOException {
     CSVFormat lenient = format.builder().setLenientEof(true).setTrailingData(true).get();
     for (CSVRecord row : CSVParser.parse(text, lenient)) {
       String[] name = accountName(row).split("/", -1);
       if (name.length == 2 && Names.isValid(name[0]) && Names.isValid(name[1])) {
         String currency = cell(row, "currency");
         String balance = cell(row, "balance");
-        boolean isAccount =
-            currency.matches(balance.isEmpty() ? "[A-Z]{3}" : "[A-Za-z]{3}")
-                || balance.matches("\\W*\\d\\P{L}*");
-        return Optional.of(accountName(row)).filter(_ -> isAccount);
+        return currency.matches(balance.isEmpty() ? "[A-Z]{3}" : "[A-Za-z]{3}")
+            || balance.matches("\\W*\\d\\P{L}*");
       }
     }
-    return Optional.empty();
+    return false;
   }
 }

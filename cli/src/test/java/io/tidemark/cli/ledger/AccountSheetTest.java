@@ -141,6 +141,7 @@ class AccountSheetTest {
             "details,account,currency,balance\n\",a/1,EUR,5\n\",a/2,EUR,6\n",
             "details,account,currency,balance\n\",a/1,EUR,5\n\",a/1,EUR,6\n",
             "details,account,currency,balance\n\"x\ny,a/1,EUR,5\n\",a/2,EUR,6\n",
+            "details,account,currency,balance\n\"Smith, John,a/1,EUR,0\nJones 5\",a/2,EUR,3\n",
             "account,details,currency,balance\na/1,\",EUR,5\na/2,\",EUR,6\n")) {
       assertThat(read(text, UTF_8).get(2L)).asString().contains("quotation mark");
     }
