@@ -150,7 +150,7 @@ public final class ClusterFolder {
     }
     Path revoked = Files.createDirectories(copy.resolve(REVOKED));
     var issued = new ArrayList<Path>();
-    configs().forEach(node -> issued.add(tls(node.name()).cert()));
+    configsIfAny().forEach(node -> issued.add(tls(node.name()).cert()));
     // A node may still run with the certificate from before a rotation.
     if (!Files.notExists(certs.resolve(REPLACED))) {
       try (var replaced = Files.newDirectoryStream(certs.resolve(REPLACED), "*.pem")) {
@@ -167,6 +167,15 @@ public final class ClusterFolder {
     }
     ForkNote.copy(root, folder);
     return open(folder);
+  }
+
+  /** Like {@link #configs}, but empty in a copy of {@code certs} alone. */
+  public List<NodeConfig> configsIfAny() throws IOException {
+    boolean hasNodes =
+        Files.exists(clusterFile())
+            || MoreFiles.listFiles(root).stream()
+                .anyMatch(each -> Files.exists(configFile(each.getFileName().toString())));
+    return hasNodes ? configs() : List.of();
   }
 
   /** Each member's configuration, with its paths as written. A stopped demo has no cluster.json. */

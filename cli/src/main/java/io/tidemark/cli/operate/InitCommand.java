@@ -142,6 +142,10 @@ public final class InitCommand implements Callable<Integer> {
     if (regions.isEmpty() && old.isEmpty()) {
       throw new IllegalArgumentException("name each region's machines, such as east=e1,e2,e3");
     }
+    if (from != null && old.isEmpty() && archive == null && !noArchive) {
+      throw new IllegalArgumentException(
+          from + " has no node's files; give --archive URL, or --no-archive");
+    }
     if (ownDisk && archiveAfter(old) == null) {
       throw new IllegalArgumentException("--own-disk needs --archive file:///FOLDER");
     }
@@ -182,6 +186,11 @@ public final class InitCommand implements Callable<Integer> {
     if (from != null) {
       System.out.printf("%nRun 'tidemark restore' on one of those machines before any starts.%n");
     }
+    if (from != null && old.isEmpty() && !newAuthority) {
+      System.out.printf(
+          "%s lacks the old nodes' certificates, so they stay valid. --new-authority ends them.%n",
+          from);
+    }
     if (archiveAfter(old) == null) {
       System.out.printf(
           "%nWithout an archive, every payment stays on every disk. A terabyte holds about 4 billion,%n"
@@ -189,7 +198,7 @@ public final class InitCommand implements Callable<Integer> {
     }
     System.out.printf(
         "%nKeep a copy of %s in a safe place: backups%s cannot be read without it.%n",
-        folder.resolve("certs"), archiveAfter(old) == null ? "" : " and the archive");
+        folder, archiveAfter(old) == null ? "" : " and the archive");
     System.out.printf(
         "%nThen run 'tidemark start node.toml' on each, or the service that docs/operations.md%n"
             + "describes.%n");
@@ -215,7 +224,7 @@ public final class InitCommand implements Callable<Integer> {
   /** Every founder votes, so commits would wait for a non-voter that was taken along. */
   private List<NodeConfig> votersOf(ClusterFolder old) throws IOException {
     var voters = new ArrayList<NodeConfig>();
-    for (NodeConfig node : old.configs()) {
+    for (NodeConfig node : old.configsIfAny()) {
       if (old.votes(node.name())) {
         voters.add(node);
       } else if (regions.isEmpty()) {
@@ -251,8 +260,8 @@ public final class InitCommand implements Callable<Integer> {
                 : ClusterFolder.open(from).successorIn(folder);
     cluster.addServiceNames(from == null ? List.of() : ClusterFolder.open(from).serviceNames());
     cluster.addServiceNames(serviceNames.given());
-    long incarnation =
-        old.isEmpty() ? 0 : Math.max(System.currentTimeMillis(), old.getFirst().incarnation() + 1);
+    long oldIncarnation = old.isEmpty() ? 0 : old.getFirst().incarnation();
+    long incarnation = from == null ? 0 : Math.max(System.currentTimeMillis(), oldIncarnation + 1);
     var configs = new ArrayList<NodeConfig>();
     for (NodeConfig.Member member : members) {
       String name = member.name();
@@ -297,6 +306,9 @@ public final class InitCommand implements Callable<Integer> {
       String node = members.get(i).name();
       cluster.leaveNotesForRestore(node);
       keyrings.handTo(node);
+      if (old.isEmpty()) {
+        continue;
+      }
       ArchiveConfig parents = old.getFirst().archive();
       describeParent(old).writeBeside(cluster.configFile(node));
       SeenArchive.handOn(from, parents == null ? null : parents.url(), cluster.configFile(node));

@@ -61,6 +61,21 @@ class InitCommandTest {
   }
 
   @Test
+  void aCopyOfTheCertificatesAloneIsEnoughForARestore() throws IOException {
+    Path parent = withAnArchive();
+    Path safe = Files.createDirectory(folder.resolve("safe"));
+    Files.move(parent.resolve("certs"), safe.resolve("certs"));
+    String archive = "--archive=" + folder.resolve("archive").toUri();
+
+    assertThat(init("--dir=" + successor, "--from=" + safe, "b=d.invalid")).isNotZero();
+    assertThat(init("--dir=" + successor, "--from=" + safe, archive, "b=d.invalid")).isZero();
+
+    assertThat(Inventory.read(successor).incarnation()).isPositive();
+    assertThat(successor.resolve("b-1/archive.key"))
+        .hasSameTextualContentAs(safe.resolve("certs/archive.key"));
+  }
+
+  @Test
   void membersAreNotGuessedFromFilesThatDisagree() throws IOException {
     Files.write(old.resolve("a-1/node.toml"), Files.readAllBytes(folder.resolve("before.toml")));
 
