@@ -19,7 +19,7 @@ An activation [marks](../tenures.md) each type of event that it ends. The last v
 
 **Types that 0.3.0 left out.** That release wrote no mark, but it kept the jars: the last 16 in the state, and every one that a node has run in its folder. For a reader that is behind 0.3.0's last change of the application, `UnmarkedEvents` loads each of them once and asks which tables made events.
 Each change by this release also writes a mark with the same version, so a deployment by a leader of 0.3.0 in the middle of an upgrade shows too.
-Nothing says when each jar was active, so a reader can be stopped at a row from after the type had ended.
+Nothing says when each jar was active, so a reader can be stopped at a row from after the type had ended. An independent tester (a model) showed that on real nodes, and also for a jar that 0.3.0 had refused. Both are open, and no cure was tried. Passing over a refused jar is not safe, since it may have been active earlier.
 
 **What is left.** If the jar is gone from the state and from the node, that state cannot be told from one whose table never made events. The only safe answer would be to stop at every row of every table without events, which ends all reading of 0.3.0's events.
 Having the leader write the marks once was weighed and not built: it leaves streams open to the bug until a new leader has done so.

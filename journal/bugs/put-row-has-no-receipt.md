@@ -16,6 +16,6 @@ The fear was that every older receipt, of any application, would search up to fi
 
 **Not taken.** Reading the rows themselves from the log. The search is needed anyway once the log is trimmed, and two sources could number a receipt's pages differently.
 
-**Cost.** In a cluster with such a table, a receipt from before that table's last declaration reads one entry of the log or the archive. If neither has it, it searches, and needs `under` above five million rows.
+**Cost.** In a cluster with such a table, a receipt from before that table's last declaration reads one entry of the log or the archive. If neither has it, it searches, and needs `under` above five million rows. An independent tester (a model) showed that for an ordinary payment, and it is a known issue. No cure was tried.
 
 **Test.** `ApplicationUpgradeIT.aRowThatWasPutBeforeItsTableBecameARecordIsRestated` and `andAlsoIfItsTransactionAppendedAnother`, which was a known issue, and `CommittedRowsTest`.

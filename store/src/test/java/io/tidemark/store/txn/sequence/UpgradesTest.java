@@ -359,13 +359,18 @@ class UpgradesTest {
       String name, List<Table> tables, List<Procedure<?>> procedures, List<EventType> events)
       implements Application {}
 
-  private String listVersionWithEvents() {
+  private String versionWithEvents() {
     String telling = "8".repeat(64);
     var events = List.of(EventType.of("written", ROWS, _ -> Map.of()));
     var procedures = versions.get(bare).parts().getFirst().procedures();
     versions.put(
         telling,
         new ApplicationVersion(List.of(new Telling("app", List.of(ROWS), procedures, events))));
+    return telling;
+  }
+
+  private String listVersionWithEvents() {
+    String telling = versionWithEvents();
     list(telling);
     assertThat(put(1, 1).outcome).isInstanceOf(Outcome.Applied.class);
     return telling;
@@ -418,6 +423,20 @@ class UpgradesTest {
     list(v1);
 
     assertThat(silencedFrom(0)).as("the types left out with no trace").contains("rows");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A jar of 0.3.0's time that was never active stops a stream of events",
+      failsWith = "the types that never were")
+  void aVersionThatWasNeverActiveLeavesNothingOut() {
+    versionWithEvents();
+    list(bare);
+    deleteMarks();
+
+    list(v1);
+
+    assertThat(silencedFrom(0)).as("the types that never were").isEmpty();
   }
 
   private Reply callAsMember(String procedure) {
