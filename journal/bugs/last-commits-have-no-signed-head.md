@@ -17,6 +17,7 @@ Kind: loss. State: fixed for callers that take signed heads, with the exceptions
 **Test.** `HeadsIT.theReplyThatCallsAWriteCommittedBringsItsSignedHead`.
 
 **Cost.** A node with sessions signs up to once for each entry, at about 45 µs, so up to a tenth of a core. Most messages of a session have about 300 more bytes, which the client parses.
+In three alternating pairs of `bench steady --accounts 100000 --rate 40000 --seconds 15` on 32 cores, the client took 26 to 32 µs a transaction, against 22 to 29 before. A follower took 38 to 45, against 36 to 44. The excess p99 was 14 to 19 ms, against 11 to 17. The peak was not measured.
 A signer may not have the commit on its own disk yet, so `status` can name a silent node as a holder that turns out to lack it.
 
 **What is left.** A reader of a feed gets its signature up to 150 ms after a page. An HTTPS or gRPC caller gets signed heads only if it shows one.
