@@ -3,6 +3,7 @@ package io.tidemark.consensus.rejoin;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.Missing;
+import io.tidemark.consensus.message.Message.DiskState;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.log.Floor;
 import io.tidemark.log.NodeId;
@@ -37,11 +38,14 @@ public record MissingCommits(Roll roll, List<Floor> floors) {
   /**
    * Throws unless the operator has named what a recovery would lose. Who goes on after losing a
    * majority of the disks expects to lose their last commits, and need name only those that the
-   * archive could bring back, or that a fork has displaced.
+   * archive could bring back, or that a fork has displaced. But if no intact disk answers, a silent
+   * voter may have the only one.
    */
   public void requireNamed(List<TxId> named) {
     boolean isExpected =
         roll.mayHaveLostACommit()
+            && (roll.absent().isEmpty()
+                || roll.answers().stream().anyMatch(report -> report.disk() == DiskState.INTACT))
             && roll.answers().stream().noneMatch(report -> report.proofs().showsAFork());
     if (floors.stream()
         .filter(roll.best()::lacks)

@@ -53,6 +53,25 @@ class LossyRecoverTest {
   }
 
   @Test
+  void aCommitMustBeNamedIfTheOnlyDiskThatMayBeIntactIsMerelySilent() {
+    s.allowForks();
+    followers.forEach(Machine::backUp);
+    Head paid = s.commitAndSign(first);
+    s.run(ofSeconds(2));
+    s.cluster.machines().forEach(Machine::kill);
+    followers.forEach(machine -> machine.toTheDataOnly(Machine::restoreBackup));
+    s.cluster.heal(followers);
+    s.reconnect(followers.getFirst(), paid, first);
+    s.run(ofSeconds(5));
+
+    assertThatThrownBy(() -> s.recover(followers.getFirst(), followers))
+        .hasMessageContaining("--give-up " + paid.id());
+
+    followers.forEach(machine -> s.recover(machine, followers, paid.id()));
+    s.commit(s.leader());
+  }
+
+  @Test
   void anIdThatTheDiskKnowsToBeInvalidStaysSo() {
     TxId id = strand();
     s.cluster.heal(followers);
