@@ -20,4 +20,4 @@ The description's `pattern` now allows only printable ASCII, and it and the manu
 
 ## The test
 
-None. The node's behaviour has not changed.
+`GeneratedClientIT.aRequestIdThatItsHttpClientCannotSendIsRefusedOrFound` is expected to fail.

@@ -1,6 +1,6 @@
 # A restart took a node back to the key from before a rotation
 
-Kind: security. State: fixed.
+Kind: security. State: partly fixed.
 
 ## Who found it
 
@@ -25,3 +25,5 @@ A node that has not yet found that its peers have the key still gives a silent o
 ## The test
 
 `ArchiveKeyTest.butNeverWithOneThatItHasLeft`.
+
+A second tester (a model) saw the old key return once after an upgrade from 0.3.0, which leaves no note. `ArchiveKeyTest.norIfItHasNoNoteOfThat` is expected to fail. No fix for that has been tried.

@@ -21,6 +21,7 @@ import io.tidemark.server.provenance.SigningNode;
 import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -157,6 +158,23 @@ class ArchiveKeyTest {
     assertThat(rotationOf(restarted.key(), false).resume(restarted)).isTrue();
 
     assertThat(restarted.key().writing().id()).isEqualTo(second.newest().id());
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A node that has no note of its key goes by the archive's newest head",
+      failsWith = "its key")
+  void norIfItHasNoNoteOfThat() throws IOException {
+    new ChunkHead(LogPosition.ORIGIN, 0, 0, Bytes.EMPTY).put(under(first), "n2", true);
+    Keyring second = first.withNewKey();
+    second.write(folder.resolve("archive.key"));
+    var _ = rotationOf(new ArchiveKey(first), true).step();
+    Files.delete(folder.resolve("writing-key"));
+    Archive restarted = under(second);
+
+    var _ = rotationOf(restarted.key(), false).resume(restarted);
+
+    assertThat(restarted.key().writing().id()).as("its key").isEqualTo(second.newest().id());
   }
 
   @Test

@@ -3,9 +3,13 @@ package io.tidemark.system.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.system.operate.Shell;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +55,27 @@ class GeneratedClientIT {
 
       assertThat(((Callable<?>) program).call())
           .isEqualTo(List.of("Committed", 5L, 125L, 25L, Https.encode("héllo"), true, false, true));
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "The JDK's client sends other letters than ASCII as ? over HTTP/1.1",
+      failsWith = "under another ID")
+  void aRequestIdThatItsHttpClientCannotSendIsRefusedOrFound(Rig rig) throws Exception {
+    var put =
+        HttpRequest.newBuilder(
+                rig.cluster.file().node(rig.leader()).url().resolve("/v1/kv/notes/umlaut"))
+            .header("Idempotency-Key", "Müller-17")
+            .version(HttpClient.Version.HTTP_1_1)
+            .PUT(HttpRequest.BodyPublishers.ofString("v"))
+            .build();
+    try (var http =
+        HttpClient.newBuilder().sslContext(Https.tls(rig.cluster.file(), rig.admin())).build()) {
+      boolean hasRun = http.send(put, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+      String found = rig.https(rig.leader(), rig.admin()).get("/v1/request/M%C3%BCller-17").body();
+
+      assertThat(hasRun && !found.contains("Committed")).as("it ran under another ID").isFalse();
     }
   }
 
