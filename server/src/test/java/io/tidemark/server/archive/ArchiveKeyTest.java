@@ -169,7 +169,7 @@ class ArchiveKeyTest {
     Keyring second = first.withNewKey();
     second.write(folder.resolve("archive.key"));
     var _ = rotationOf(new ArchiveKey(first), true).step();
-    Files.delete(folder.resolve("writing-key"));
+    Files.delete(folder.resolve("notes/writing-key"));
     Archive restarted = under(second);
 
     var _ = rotationOf(restarted.key(), false).resume(restarted);
