@@ -6,12 +6,14 @@ Kind: loss. State: partly fixed.
 
 **Fixed.** The child of a rehearsal asked only that rehearsal, and production went on. The parent must now be the archive's last owner (`ArchiveAccessTest.nodesThatTheFolderDoesNotListAreNotTakenForStopped`).
 
-**Open.** Nothing has been tried for these, and they have no tests yet.
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Replaced machines answered for the old cluster | A greeting had only the number of members | All must know the same machines | `ArchiveAccessTest.aReplacedMachineDoesNotAnswerForItsReplacement` |
+| A take-over happened after it was reported as refused | The node waits for a majority beyond the caller's deadline | The client reports it as unknown | `AdminCommandTest` |
+| A rehearsal that may only read stopped production | The old nodes were told before anything was written | They are asked before the record is stored, and told afterwards | None yet |
+| A take-over from `certs/` alone left the old archive alone | That folder has no note of its place | It needs `--old-archive-lost` | `RestoreSuccessionTest` |
 
-| How it shows | Cause | Left to try |
-| --- | --- | --- |
-| Replaced machines answer for the old cluster | A greeting has only the number of members | Compare the machines that answered with those that each knows |
-| A take-over happens after it has timed out | The node waits for a majority beyond the caller's deadline | Report an unanswered act as unknown |
-| A rehearsal that may only read stops production | The old nodes are told before anything is written | Store a token first |
-| A repeated revocation clears a checked backup | The folder takes the revocation for new | Copy the cluster's revocations first |
-| A take-over from `certs/` alone leaves the old archive alone | That folder has no note of its place | Require `--old-archive-lost` |
+**Open.** Nothing has been tried for these two.
+
+- If all machines were replaced, and all run again, they agree with each other (`ArchiveAccessTest.norIfEveryMachineWasReplaced`). Their answers could be checked against the archive's revocations.
+- `cert revoke` takes a repeated revocation for new, and so clears a backup that was checked since the first. It could copy the cluster's revocations first. There is no test yet.

@@ -72,6 +72,12 @@ final class RestoreSuccession {
       }
       return Hindsight.NONE;
     }
+    boolean needsParent = takesOver && source == null && !isOldArchiveLost;
+    if (needsParent && SeenArchive.ofParent(configFile).isEmpty()) {
+      throw new IOException(
+          "this folder does not say where the old cluster's archive is. That has the latest"
+              + " revocations, and it stops the old cluster. Restore from it, or give --old-archive-lost");
+    }
     Heir heir = Heir.of(config, own);
     if (source != null) {
       parents.add(source);
@@ -90,7 +96,7 @@ final class RestoreSuccession {
     }
     SeenArchive parent = SeenArchive.ofParent(configFile).orElse(null);
     if (parent != null && parent.url() != null) {
-      findParent(heir, parent.url(), takesOver && source == null && !isOldArchiveLost);
+      findParent(heir, parent.url(), needsParent);
     }
     places.addAll(parents);
     Hindsight known = Hindsight.NONE;

@@ -10,13 +10,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /**
  * The nodes that a take-over replaces. One that is cut off cannot tell a take-over from an outage,
- * and would go on confirming writes. So no take-over is recorded until each has said that it has
- * stopped, or the operator vouches for that.
+ * and would go on confirming writes. So no take-over is recorded until each has said that it will
+ * stop, or the operator vouches for that.
  *
  * @param successors the new cluster's members
  */
@@ -40,16 +42,34 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
     }
   }
 
-  /** Stops all of them, and waits for that. It stops none unless all have just answered. */
-  void stop(Succession succession, Greeter greeter) throws IOException {
+  /** Returns those that run, and throws unless each of them can be stopped. It stops none. */
+  List<Address> requireAllAnswer(Succession succession, Greeter greeter) throws IOException {
+    Set<Long> views = ConcurrentHashMap.newKeySet();
     List<Address> running = thatCanRun(succession);
     List<Address> silent = running;
     for (int calls = 0; calls < MOST_CALLS; calls++) {
-      silent = without(silent, greeter, false, this::canStop);
+      silent =
+          without(
+              silent,
+              greeter,
+              false,
+              answer -> {
+                views.add(answer.getMachines());
+                return canStop(answer);
+              });
     }
     if (!silent.isEmpty()) {
       throw refusal("the old nodes at %s do not confirm that they will stop".formatted(silent));
     }
+    if (views.size() > 1) {
+      throw refusal("the old nodes do not agree on their machines, so some may have been replaced");
+    }
+    return running;
+  }
+
+  /** Tells these nodes to stop, and waits until each has noted that on its disk. */
+  void stop(List<Address> nodes, Greeter greeter) {
+    List<Address> running = nodes;
     for (int polls = 0; !running.isEmpty(); polls++) {
       if (polls == MOST_POLLS) {
         throw new TidemarkException(

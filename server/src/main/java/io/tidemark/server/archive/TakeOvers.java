@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
+import io.tidemark.log.NodeId;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.ArchiveConfig;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -53,13 +55,13 @@ final class TakeOvers {
               watch.dismiss(reason);
               lookNow.run();
             });
-    peers.dismissals().report(watch::hasNotedStop, this::countMembers);
+    peers.dismissals().report(watch::hasNotedStop, this::machines);
   }
 
-  private int countMembers() {
-    var names = new HashSet<>(Set.of(config.name()));
-    peers.knownMachines().forEach(machine -> names.add(machine.name()));
-    return names.size();
+  private Set<NodeId> machines() {
+    var all = new HashSet<>(peers.knownMachines());
+    all.add(new NodeId(config.name(), config.self().generation()));
+    return all;
   }
 
   /** Makes this restored cluster the real one. It waits for the archives, and says what it did. */
@@ -72,8 +74,12 @@ final class TakeOvers {
       }
       if (!areOldNodesStopped && !succession.isDeclaredReal(firstTerm)) {
         succession.requireMayTakeOver(firstTerm);
-        new OldNodes(ParentCluster.beside(config.tls().ca()), config.members())
-            .stop(succession, peers::greet);
+        var old = new OldNodes(ParentCluster.beside(config.tls().ca()), config.members());
+        List<Address> running = old.requireAllAnswer(succession, peers::greet);
+        // A cluster that cannot write to the archive must stop nobody.
+        mayHaveEffect = true;
+        succession.takeOver(firstTerm, restored, System.currentTimeMillis());
+        old.stop(running, peers::greet);
       }
       mayHaveEffect = true;
       succession.takeOver(firstTerm, restored, System.currentTimeMillis());

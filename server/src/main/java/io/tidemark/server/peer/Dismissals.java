@@ -1,12 +1,14 @@
 package io.tidemark.server.peer;
 
+import com.google.common.hash.Hashing;
 import io.tidemark.api.history.Head;
+import io.tidemark.log.NodeId;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.v1.Peer.Greeting;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +45,22 @@ public final class Dismissals {
     hasTakenOver = isSo;
   }
 
-  /** Has each greeting say whether this node's disk notes a stop, and how many members it knows. */
-  public void report(BooleanSupplier isStopped, IntSupplier members) {
+  /** Has each greeting say whether this node's disk notes a stop, and which machines it knows. */
+  public void report(BooleanSupplier isStopped, Supplier<Set<NodeId>> machines) {
     stopReport =
-        greeting -> greeting.setStopped(isStopped.getAsBoolean()).setMembers(members.getAsInt());
+        greeting -> {
+          Set<NodeId> known = machines.get();
+          String all =
+              known.stream()
+                  .map(each -> each.name() + "/" + each.generation())
+                  .sorted()
+                  .toList()
+                  .toString();
+          greeting
+              .setStopped(isStopped.getAsBoolean())
+              .setMembers((int) known.stream().map(NodeId::name).distinct().count())
+              .setMachines(Hashing.sha256().hashUnencodedChars(all).asLong());
+        };
   }
 
   Greeting.Builder toAnyNode() {

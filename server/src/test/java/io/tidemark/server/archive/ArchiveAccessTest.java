@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -383,7 +384,9 @@ class ArchiveAccessTest {
                 ? greet(reached, 3, dismisses)
                 : CompletableFuture.failedFuture(new IOException("refused"));
 
-    assertThatThrownBy(() -> oldNodes("a:1", "b:1", "c:1").stop(Succession.of(successors), network))
+    assertThatThrownBy(
+            () ->
+                oldNodes("a:1", "b:1", "c:1").requireAllAnswer(Succession.of(successors), network))
         .hasMessageContainingAll("[b:1, c:1] do not confirm", "--old-nodes-stopped");
     assertThat(reached.evidence().state()).isEqualTo(State.REACHED);
   }
@@ -412,7 +415,8 @@ class ArchiveAccessTest {
     found();
     ArchiveWatch watch = watch(archive);
 
-    oldNodes("a:1").stop(Succession.of(successors), (_, dismisses) -> greet(watch, 1, dismisses));
+    oldNodes("a:1")
+        .stop(List.of(Address.parse("a:1")), (_, dismisses) -> greet(watch, 1, dismisses));
 
     assertThat(watch(archive).evidence().state()).isEqualTo(State.TAKEN_OVER);
   }
@@ -427,18 +431,45 @@ class ArchiveAccessTest {
         (_, _) -> CompletableFuture.completedFuture(Greeting.getDefaultInstance());
 
     for (OldNodes.Greeter network : List.of(grown, ofAnEarlierRelease)) {
-      assertThatThrownBy(() -> oldNodes("a:1").stop(succession, network))
+      assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(succession, network))
           .hasMessageContaining("do not confirm");
     }
-    assertThatThrownBy(() -> oldNodes().stop(succession, grown))
+    assertThatThrownBy(() -> oldNodes().requireAllAnswer(succession, grown))
         .hasMessageContaining("does not list");
     var rehearsal = new ParentCluster(7, List.of("a:1"), TxId.ZERO, 0);
-    assertThatThrownBy(() -> new OldNodes(rehearsal, List.of()).stop(succession, grown))
+    assertThatThrownBy(() -> new OldNodes(rehearsal, List.of()).requireAllAnswer(succession, grown))
         .hasMessageContaining("does not list");
     succession.takeOver(RESTORED_AT, CUT, RESTORED_AT);
     Succession sibling = Succession.of(archive.in(2 * RESTORED_AT));
-    assertThatThrownBy(() -> oldNodes("a:1").stop(sibling, grown))
+    assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(sibling, grown))
         .hasMessageContaining("does not list");
+  }
+
+  @Test
+  void aReplacedMachineDoesNotAnswerForItsReplacement() {
+    assertThat(refusalBeside("replaced:1", "aware:1")).hasMessageContaining("do not agree");
+  }
+
+  @Test
+  @KnownIssue(
+      value =
+          "a take-over takes replaced machines for the old cluster, if all were replaced and run again",
+      failsWith = "the refusal")
+  void norIfEveryMachineWasReplaced() {
+    assertThat(refusalBeside("replaced:1", "replaced:2")).as("the refusal").isNotNull();
+  }
+
+  private Throwable refusalBeside(String... peers) {
+    OldNodes.Greeter network =
+        (address, _) ->
+            CompletableFuture.completedFuture(
+                Greeting.newBuilder()
+                    .setStopped(false)
+                    .setMembers(2)
+                    .setMachines(address.host().equals("aware") ? 2 : 1)
+                    .build());
+    return catchThrowable(
+        () -> oldNodes(peers).requireAllAnswer(Succession.of(successors), network));
   }
 
   @Test

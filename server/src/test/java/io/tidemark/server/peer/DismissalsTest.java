@@ -66,7 +66,7 @@ class DismissalsTest {
     Set<String> heard = ConcurrentHashMap.newKeySet();
     Dismissals old = network.start("old").dismissals();
     old.onTakeOver(heard::add);
-    old.report(() -> !heard.isEmpty(), () -> 1);
+    old.report(() -> !heard.isEmpty(), Set::of);
     var oldAddress = network.addresses.remove("old");
     network.addresses.put("new", newAddress);
     Peers successor = network.start(network.config("new").withHistory(7, null));

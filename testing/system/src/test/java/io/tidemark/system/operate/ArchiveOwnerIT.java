@@ -233,7 +233,7 @@ class ArchiveOwnerIT {
       }
       String takeOver = "tidemark archive take-over --dir new --node east-1 --old-nodes-stopped";
 
-      assertThat(shell.run(takeOver + " --timeout 3").exitCode()).isOne();
+      assertThat(shell.run(takeOver + " --timeout 3").exitCode()).isNotZero();
       assertThat(shell.ok(CHECKSUMS)).isEqualTo(before);
     }
   }
