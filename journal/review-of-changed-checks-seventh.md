@@ -73,3 +73,20 @@ The other arguments have not changed since the sixth review.
 ## Since the review
 
 The authors have put both known issues back, added one for the fast clock, and listed the new assumption. The take-over now waits for 30 s, and greets twice. The reviewer read these answers before they had landed, and ran none of them.
+
+## A second reader
+
+Another model that wrote none of this read the changes from 8d666641 to 4885ec86, and ran nothing. No test was turned round or given an easier seed, and no numbered guarantee is weaker. The assumption "Old nodes" was withdrawn, and its case is listed as an open bug.
+
+| Test | Verdict |
+| --- | --- |
+| `ArchiveOwnerIT` | Two take-overs get 100 s instead of 10 s, since they now await the old nodes. It gains assertions. |
+| `MosaicTest` | Its workload changed: it ends compactions and adds 20 transactions. It is stricter, since it spoils up to four tables in turn and never skips. |
+| `UpgradesTest`, `ArchiveKeyTest`, `NotaryTest` and `LossyRecoverTest` | They keep their assertions and gain cases. |
+| `ArchiveAccessTest`, `DismissalsTest` and `RestorationTest` | They are stricter. |
+| `OwnDiskTest` | Its known issue is now a plain test, which covers the deleted case of the table of mounts. |
+| `ClusterOptions`, `RestoredHeadsIT` and `MountedConfigIT` | They only declare that the archive is meant to be on their own disk. |
+| The planted patches | They plant the same bugs. Two now use a story instead of seeds, so they no longer test the random search. |
+
+It found guarantee 11's restored clause only partly true, since `OtherThreads` cannot see virtual threads. That was not run.
+It also noted that the storm on hot keys left the open bugs without a fix. The collapse could not be reproduced, but two elections of an earlier run remain untraced, and the last run was cut short.
