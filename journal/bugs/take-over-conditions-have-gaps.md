@@ -13,8 +13,7 @@ Kind: loss. State: partly fixed.
 | A rehearsal that may only read stopped production | The old nodes were told before anything was written | They are asked before the record is stored, and told afterwards | None yet |
 | A take-over from `certs/` alone left the old archive alone | That folder has no note of its place | It needs `--old-archive-lost` | `RestoreSuccessionTest` |
 
-**Open.** Nothing has been tried for these three.
+**Open.** Nothing has been tried for these two.
 
 - A second successor with an archive of its own asks only the stopped parent, and not the first successor. `TakeOvers` gives `OldNodes` the succession of its own archive, and not that of the parent's. There is no test yet.
 - If all machines were replaced, and all run again, they agree with each other (`ArchiveAccessTest.norIfEveryMachineWasReplaced`). Their answers could be checked against the archive's revocations.
-- `cert revoke` takes a repeated revocation for new, and so clears a backup that was checked since the first. It could copy the cluster's revocations first. There is no test yet.
