@@ -1,6 +1,6 @@
 # Feeds and events skipped rows while their application was removed
 
-Kind: wrong answer. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
+Kind: wrong answer. State: fixed.
 
 **Found by** two independent testers (models).
 
@@ -17,13 +17,17 @@ An activation [marks](../tenures.md) each type of event that it ends. The last v
 
 **A wrong guess.** An error was first rejected, since it seemed to stop every bank for good. But it need only stop those who are owed a row, and a version can end a type on purpose by giving it no audience.
 
-**Types that 0.3.0 left out.** That release wrote no mark, but it kept the jars: the last 16 in the state, and every one that a node has run in its folder. For a reader that is behind 0.3.0's last change of the application, `UnmarkedEvents` loads each of them once and asks which tables made events.
+**Types that 0.3.0 left out.** That release wrote no mark, but every change of a deployment is in the log, and a reader that is behind such a change needs that stretch of the log anyway.
+So `DeploymentSearch` first reads from the reader's place to the last unmarked change, and `UnmarkedEvents` works out the marks that those changes would have left. A version whose jar is gone may have made events of any of its tables, as with a real mark.
+A removal or an activation does not name the version that it ends. If one is the first change after the reader's place, the search goes back for the change before it, by up to 16 million transactions. If that fails, any table that no other application has may have made events.
 Each change by this release also writes a mark with the same version, so a deployment by a leader of 0.3.0 in the middle of an upgrade shows too.
-Nothing says when each jar was active, so a reader can be stopped at a row from after the type had ended. An independent tester (a model) showed that on real nodes, and also for a jar that 0.3.0 had refused. Both are open, and no cure was tried. Passing over a refused jar is not safe, since it may have been active earlier.
 
-**What is left.** If the jar is gone from the state and from the node, that state cannot be told from one whose table never made events. The only safe answer would be to stop at every row of every table without events, which ends all reading of 0.3.0's events.
-Having the leader write the marks once was weighed and not built: it leaves streams open to the bug until a new leader has done so.
+**A second failed try.** Commit 83b3529a asked every jar that the state or the node still had. Nothing in the state says when a jar was active, so an independent tester (a model) saw sound streams stop: after the type had ended, and for a jar that 0.3.0 had refused. And once the jar was gone, events were still skipped.
+That was called incurable, since such a state cannot be told from one whose table never made events. It is true of the state, and not of the log.
 
-**Test.** `UpgradesTest.aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing`, which was a known issue, and `andAlsoOnceItsJarIsGone`, which is one. `OldRowsIT.anEventIsNotSkippedWhileItsTypeIsLeftOut`, `aFeedOfAllTablesStopsBeforeARowThatIsLeftOut` and `whatIsLeftOutStopsNobodyWhoCouldNotHaveSeenIt`, and `UpgradesTest.anEmptyTableThatAnEarlierReleaseGaveUpIsNotTakenForAnotherApplications`.
+**Not taken.** A write in the log often has the value that it replaced, which would spare the search backwards. It lacks that value if the row was written shortly before, or changed much.
 
-**Cost.** A reader that is behind when a table or a type is given up for good needs a decision. A node's first stream from before the last deployment under 0.3.0 waits while the old jars are loaded.
+**Test.** `UpgradesTest.aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing`, `andAlsoOnceItsJarIsGone` and `aVersionThatWasNeverActiveLeavesNothingOut`, which were known issues, and `andAlsoIfTheLogNoLongerNamesItsVersion`. `UpgradedEventsIT` starts from a real node of 0.3.0. `OldRowsIT.anEventIsNotSkippedWhileItsTypeIsLeftOut`, `aFeedOfAllTablesStopsBeforeARowThatIsLeftOut` and `whatIsLeftOutStopsNobodyWhoCouldNotHaveSeenIt`, and `UpgradesTest.anEmptyTableThatAnEarlierReleaseGaveUpIsNotTakenForAnotherApplications`.
+
+**Cost.** A reader that is behind when a table or a type is given up for good needs a decision. A stream from before the last deployment under 0.3.0 waits until its node has searched the log up to there, once in each run of the node. It gets `UNAVAILABLE` after each 2 s of that, and the next try goes on. A node with only the quick compiler took about 9 s for 360 MB in an archive.
+A reader that is behind a version whose jar is gone is stopped at each row of that version's tables without events, though it may have made none.

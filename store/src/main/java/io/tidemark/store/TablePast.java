@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import com.google.common.collect.Range;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Table;
 import java.util.ArrayList;
@@ -13,7 +14,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,27 @@ public final class TablePast {
   public record Former(
       String table, String application, Supplier<Optional<Application>> code, long throughSeqno) {}
 
-  private record Unmarked(long throughSeqno, Supplier<List<Former>> silenced) {}
+  /**
+   * The time in which a release before 0.4.0 changed an application. That left no marks in the
+   * state, so only the log says which version was active when.
+   */
+  public interface Unmarked {
+    /** A write of the application's deployment, and whether its transaction declared tables. */
+    record Change(long seqno, Bytes deployment, boolean declares) {}
+
+    /** The last change of that time. */
+    long throughSeqno();
+
+    /**
+     * Whether the changes show which version was active at a sequence number.
+     *
+     * @param changes in order, with none missing from the first, or from that number, to the last
+     */
+    boolean showVersionAt(long seqno, List<Change> changes);
+
+    /** What {@link TablePast#silencedBy} would say, had those changes left marks. It loads code. */
+    List<Former> silencedAfter(long seqno, List<Change> changes);
+  }
 
   /** Stands for an {@link Holder#UNKNOWN} holder. No application has this name. */
   public static final String SOME_APPLICATION = "/";
@@ -87,9 +107,8 @@ public final class TablePast {
     silenced.add(former);
   }
 
-  /** Up to here the application's changes left no marks, and may have ended these events. */
-  public void unmarked(String application, long throughSeqno, Supplier<List<Former>> ended) {
-    unmarked.put(application, new Unmarked(throughSeqno, ended));
+  public void unmarked(String application, Unmarked past) {
+    unmarked.put(application, past);
   }
 
   public void dropping(String table) {
@@ -113,20 +132,17 @@ public final class TablePast {
     return beingDropped.contains(table) || (earlier != null && earlier.lastKey() >= seqno);
   }
 
-  /**
-   * Each time, from a sequence number on, that a version of the application may have left out a
-   * type of event. It may load the code of earlier versions.
-   */
+  /** Each time, from a sequence number on, that a mark says a type of event may have ended. */
   public List<Former> silencedBy(String application, long fromSeqno) {
-    return Stream.concat(
-            silenced.stream()
-                .filter(
-                    each ->
-                        each.application().equals(application) && fromSeqno <= each.throughSeqno()),
-            Stream.ofNullable(unmarked.get(application))
-                .filter(early -> fromSeqno <= early.throughSeqno())
-                .flatMap(early -> early.silenced().get().stream()))
+    return silenced.stream()
+        .filter(each -> each.application().equals(application) && fromSeqno <= each.throughSeqno())
         .toList();
+  }
+
+  /** Present if the application was changed after a sequence number, and that left no mark. */
+  public Optional<Unmarked> unmarkedAfter(String application, long seqno) {
+    return Optional.ofNullable(unmarked.get(application))
+        .filter(past -> seqno < past.throughSeqno());
   }
 
   /** The version that last gave the table up, whether or not another has declared it since. */

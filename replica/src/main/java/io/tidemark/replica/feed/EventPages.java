@@ -22,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** The pages of one application's events, as one reader may see them. */
 final class EventPages implements FeedPages<EventPage> {
@@ -30,20 +31,33 @@ final class EventPages implements FeedPages<EventPage> {
 
   private final String application;
   private final FeedHost host;
+  private final FeedLog log;
+  private final LoggedDeployments deployments;
   private EventPage.Builder page = EventPage.newBuilder();
   private long bytes;
 
   /** As of the catalog of the last {@link #selection}. */
   private List<LeftOut> leftOut = List.of();
 
-  EventPages(String application, FeedHost host) {
+  EventPages(String application, FeedHost host, FeedLog log, LoggedDeployments deployments) {
     this.host = host;
+    this.log = log;
+    this.deployments = deployments;
     this.application = application;
   }
 
   @Override
   public void requireKnown(ReadRights access) {
     var _ = types(access);
+  }
+
+  @Override
+  public Optional<CompletableFuture<?>> prepare(ReadRights access, FeedPosition after) {
+    long seqno = after.passedSeqno();
+    TablePast past = access.catalog().latest().past();
+    return past.unmarkedAfter(application, seqno)
+        .map(
+            early -> new DeploymentSearch(deployments, log, host, application, early).after(seqno));
   }
 
   @Override
@@ -116,7 +130,7 @@ final class EventPages implements FeedPages<EventPage> {
   private List<LeftOut> findLeftOut(
       TablePast past, Set<String> tablesWithEvents, FeedPosition after) {
     List<LeftOut> found = new ArrayList<>();
-    for (TablePast.Former former : past.silencedBy(application, after.passedSeqno())) {
+    for (TablePast.Former former : silencedAfter(past, after.passedSeqno())) {
       Range<Long> then = Range.atMost(former.throughSeqno());
       for (TablePast.Era era : past.eras(former.table(), application)) {
         // The era in which a type ended was this application's, even if it has been dropped since.
@@ -139,6 +153,17 @@ final class EventPages implements FeedPages<EventPage> {
           .forEach(era -> found.add(new LeftOut(table, era.seqnos(), Optional::empty)));
     }
     return found;
+  }
+
+  private List<TablePast.Former> silencedAfter(TablePast past, long seqno) {
+    List<TablePast.Former> all = new ArrayList<>(past.silencedBy(application, seqno));
+    past.unmarkedAfter(application, seqno)
+        .map(
+            early ->
+                early.silencedAfter(
+                    seqno, deployments.of(application, seqno, early.throughSeqno())))
+        .ifPresent(all::addAll);
+    return all;
   }
 
   private TidemarkException refusalOf(LoggedRow row) {

@@ -48,6 +48,11 @@ final class FeedLog {
     return tail;
   }
 
+  /** The place after a committed transaction. */
+  FeedPosition placeAfter(long seqno) {
+    return FeedPosition.after(new TxId(replica.replicaStatus().terms().termAt(seqno), seqno));
+  }
+
   /**
    * Committed log is the same everywhere, so a node that has not caught up still gives an export
    * what it has, as it does a named version. Others' shares of it depend on the newest rights.

@@ -15,7 +15,18 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Opens the feeds of one node. A feed begins only after a transaction that is Committed here. */
-public record Feeds(ReadSources sources, ReadVersions versions, CommittedTail tail) {
+public final class Feeds {
+  private final ReadSources sources;
+  private final ReadVersions versions;
+  private final CommittedTail tail;
+  private final LoggedDeployments deployments = new LoggedDeployments();
+
+  public Feeds(ReadSources sources, ReadVersions versions, CommittedTail tail) {
+    this.sources = sources;
+    this.versions = versions;
+    this.tail = tail;
+  }
+
   /** Transactions, with their changes to rows. The host has checked who may ask for the archive. */
   public Feed<FeedPage> changes(FeedRequest request, FeedHost host) {
     Limits.require("the number of tables in a feed", request.getTablesCount(), 1000);
@@ -28,8 +39,9 @@ public record Feeds(ReadSources sources, ReadVersions versions, CommittedTail ta
 
   /** The events of one application. */
   public Feed<EventPage> events(EventsRequest request, FeedHost host) {
-    var pages = new EventPages(Names.require("application", request.getApplication()), host);
     var log = new FeedLog(sources.replica(), tail, host, false);
+    String application = Names.require("application", request.getApplication());
+    var pages = new EventPages(application, host, log, deployments);
     FeedPosition cursor =
         request.getAfter().isEmpty() ? null : FeedPosition.parse(request.getAfter());
     CompletableFuture<FeedPosition> after =

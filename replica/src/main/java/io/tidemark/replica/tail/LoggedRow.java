@@ -76,7 +76,7 @@ public final class LoggedRow {
     return ByteBuffer.wrap(valueArray, valueOffset, valueLength);
   }
 
-  RowChange asChange() {
+  public RowChange asChange() {
     byte[] value = Arrays.copyOfRange(valueArray, valueOffset, valueOffset + valueLength);
     return new RowChange(key, Bytes.wrap(value), deleted, transaction.millis(), appended);
   }

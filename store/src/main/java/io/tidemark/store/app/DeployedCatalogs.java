@@ -262,7 +262,12 @@ public final class DeployedCatalogs implements Catalogs {
     declarations.forEach((table, declaration) -> catalog.retire(table, declaration.layout()));
     deployments.forEach((name, deployment) -> closeWhileIndexed(catalog, name, deployment.next()));
     Tenures.addTo(catalog, library, snapshot);
-    deployments.forEach((name, now) -> unmarkedEvents.addTo(catalog.past(), name, now, snapshot));
+    for (String name : deployments.keySet()) {
+      long through = Tenures.unmarkedThrough(name, snapshot);
+      catalog
+          .past()
+          .unmarked(name, unmarkedEvents.of(name, through, deployments, declarations.keySet()));
+    }
     return new State(key.epoch(), key.additions(), catalog.build(), deployments, declarations);
   }
 

@@ -1,26 +1,20 @@
 package io.tidemark.store.app;
 
-import static java.util.Comparator.comparing;
-
-import com.google.common.collect.Iterables;
-import io.tidemark.api.Row;
-import io.tidemark.api.procedure.Reader;
+import io.tidemark.api.Json;
 import io.tidemark.store.TablePast;
+import io.tidemark.store.TablePast.Unmarked;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the types of event that deployments under a release before 0.4.0 may have left out. Those
- * left no {@linkplain Tenures mark}, so the versions of that time are asked, as far as the state or
- * this node still has them. Thread-safe.
+ * Finds the types of event that deployments under a release before 0.4.0 have left out. Those left
+ * no {@linkplain Tenures mark}, so the marks are worked out from the log, by the same rule: a
+ * version whose code is gone may have made events of any of its tables. Thread-safe.
  */
 final class UnmarkedEvents {
   private record Version(String application, String name) {}
@@ -35,46 +29,83 @@ final class UnmarkedEvents {
   }
 
   /** It loads no code. That waits for a reader who is so far behind. */
-  void addTo(TablePast past, String application, Deployment now, Reader state) {
-    long throughSeqno = Tenures.unmarkedThrough(application, state);
-    if (throughSeqno == 0) {
-      return;
-    }
-
-    HeldVersions holdings = library.holdings();
-    Set<String> onlyHeld =
-        new LinkedHashSet<>(holdings.held().getOrDefault(application, List.of()));
-    onlyHeld.remove(holdings.listed().getOrDefault(application, Deployment.NONE));
-    List<String> stored = new ArrayList<>();
-    for (Row row : StoredJars.versions(state).stream().sorted(comparing(Row::version)).toList()) {
-      String name = row.key().asUtf8();
-      onlyHeld.remove(name);
-      if (row.version().seqno() <= throughSeqno
-          && StoredJars.decode(row.value()).applications().contains(application)) {
-        stored.add(name);
-      }
-    }
-    past.unmarked(
-        application, throughSeqno, () -> find(application, now, onlyHeld, stored, throughSeqno));
+  Unmarked of(
+      String application, long throughSeqno, Map<String, Deployment> all, Set<String> declared) {
+    List<String> ofOthers =
+        all.entrySet().stream()
+            .filter(each -> !each.getKey().equals(application))
+            .flatMap(each -> each.getValue().tables().stream())
+            .toList();
+    List<String> possible =
+        declared.stream().filter(table -> !ofOthers.contains(table)).sorted().toList();
+    return new Past(application, throughSeqno, possible);
   }
 
-  /** Of each table, the last of these versions to make events. One that fails may have made any. */
-  private List<TablePast.Former> find(
-      String application,
-      Deployment now,
-      Collection<String> onlyHeld,
-      List<String> stored,
-      long throughSeqno) {
-    Map<String, TablePast.Former> last = new TreeMap<>();
-    for (String name : Iterables.concat(onlyHeld, stored)) {
-      List<String> known =
-          tablesWithEvents.computeIfAbsent(new Version(application, name), this::load);
-      List<String> ifUnknown = stored.contains(name) ? now.tables() : List.of();
-      for (String table : Objects.requireNonNullElse(known, ifUnknown)) {
-        last.put(table, Tenures.former(table, application, name, throughSeqno, library));
-      }
+  private final class Past implements Unmarked {
+    private final String application;
+    private final long throughSeqno;
+
+    /** Stands for a version that the log no longer names. */
+    private final Deployment unknown;
+
+    Past(String application, long throughSeqno, List<String> possibleTables) {
+      this.application = application;
+      this.throughSeqno = throughSeqno;
+      this.unknown = Deployment.NEW.withActive("unknown", possibleTables, List.of());
     }
-    return List.copyOf(last.values());
+
+    @Override
+    public long throughSeqno() {
+      return throughSeqno;
+    }
+
+    @Override
+    public boolean showVersionAt(long seqno, List<Change> changes) {
+      return changes.isEmpty()
+          || changes.getFirst().seqno() <= seqno
+          || !mayChangeVersion(changes.getFirst());
+    }
+
+    @Override
+    public List<TablePast.Former> silencedAfter(long seqno, List<Change> changes) {
+      List<TablePast.Former> silenced = new ArrayList<>();
+      Deployment before = null;
+      for (Change change : changes) {
+        Deployment after = decode(change);
+        if (before == null) {
+          before = mayChangeVersion(change) ? unknown : after;
+        }
+        if (change.seqno() > seqno && !before.active().equals(after.active())) {
+          List<String> kept = Objects.requireNonNullElse(withEvents(after), List.of());
+          for (String table : Objects.requireNonNullElse(withEvents(before), before.tables())) {
+            if (!kept.contains(table)) {
+              silenced.add(
+                  Tenures.former(table, application, before.active(), change.seqno(), library));
+            }
+          }
+        }
+        before = after;
+      }
+      return silenced;
+    }
+
+    /** Null if this node has no code of the active version. */
+    private @Nullable List<String> withEvents(Deployment deployment) {
+      return tablesWithEvents.computeIfAbsent(
+          new Version(application, deployment.active()), UnmarkedEvents.this::load);
+    }
+  }
+
+  /** An activation declares the version's tables, and a removal leaves it with none. */
+  private static boolean mayChangeVersion(Unmarked.Change change) {
+    Deployment after = decode(change);
+    return after.next() == null
+        && after.refused() == null
+        && (change.declares() || after.tables().isEmpty());
+  }
+
+  private static Deployment decode(Unmarked.Change change) {
+    return Json.readStored(change.deployment(), Deployment.class);
   }
 
   private @Nullable List<String> load(Version version) {

@@ -27,6 +27,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.TablePast;
+import io.tidemark.store.TablePast.Unmarked;
 import io.tidemark.store.app.Activation;
 import io.tidemark.store.app.ApplicationVersion;
 import io.tidemark.store.app.Census;
@@ -388,10 +389,31 @@ class UpgradesTest {
             }));
   }
 
+  /** What a stream is stopped at, if it starts there and the log still has what follows. */
   private List<String> silencedFrom(long seqno) {
-    return catalogs.latest().past().silencedBy("app", seqno).stream()
+    TablePast past = catalogs.latest().past();
+    return Stream.concat(
+            past.silencedBy("app", seqno).stream(),
+            past.unmarkedAfter("app", seqno).stream()
+                .flatMap(early -> early.silencedAfter(seqno, changesIn(early, seqno)).stream()))
         .map(TablePast.Former::table)
         .toList();
+  }
+
+  private List<Unmarked.Change> changesIn(Unmarked past, long afterSeqno) {
+    List<Unmarked.Change> changes = new ArrayList<>();
+    for (long seqno = afterSeqno + 1; seqno <= past.throughSeqno(); seqno++) {
+      var id = new TxId(1, seqno);
+      try (Snapshot then = leader.store.snapshotAt(id)) {
+        Row row = then.row(Deployment.TABLE, Bytes.utf8("app"));
+        Row declared = then.row(Declaration.TABLE, Bytes.utf8("rows"));
+        if (row != null && row.version().equals(id)) {
+          boolean declares = declared != null && declared.version().equals(id);
+          changes.add(new Unmarked.Change(seqno, row.value(), declares));
+        }
+      }
+    }
+    return changes;
   }
 
   /** A stream of events stops only at the types that the catalog knows to be left out. */
@@ -401,34 +423,44 @@ class UpgradesTest {
     list(bare);
     long leftOut = leader.store.head().seqno();
     assertThat(silencedFrom(0)).containsExactly("rows");
+    list(v1);
     deleteMarks();
 
-    list(v1);
     list(changed);
 
-    assertThat(silencedFrom(leftOut - 1)).containsExactly("rows");
-    assertThat(silencedFrom(leftOut + 1)).isEmpty();
+    assertThat(silencedFrom(0)).containsExactly("rows");
+    assertThat(silencedFrom(leftOut)).isEmpty();
   }
 
   @Test
-  @KnownIssue(
-      value = "Events that a deployment under 0.3.0 left out are skipped once their jar is gone",
-      failsWith = "the types left out with no trace")
   void andAlsoOnceItsJarIsGone() {
     String telling = listVersionWithEvents();
     list(bare);
+    long leftOut = leader.store.head().seqno();
+    list(changed);
     deleteMarks();
     versions.remove(telling);
 
     list(v1);
 
     assertThat(silencedFrom(0)).as("the types left out with no trace").contains("rows");
+    assertThat(silencedFrom(leftOut)).isEmpty();
   }
 
   @Test
-  @KnownIssue(
-      value = "A jar of 0.3.0's time that was never active stops a stream of events",
-      failsWith = "the types that never were")
+  void andAlsoIfTheLogNoLongerNamesItsVersion() {
+    listVersionWithEvents();
+    long active = leader.store.head().seqno();
+    list(Deployment.NONE);
+    list(bare);
+    deleteMarks();
+
+    list(v1);
+
+    assertThat(silencedFrom(active)).containsExactly("rows");
+  }
+
+  @Test
   void aVersionThatWasNeverActiveLeavesNothingOut() {
     versionWithEvents();
     list(bare);

@@ -24,6 +24,29 @@ public class Rates implements Application {
     }
   }
 
+  /** It has the table, and makes events only of another, which stays empty. */
+  public static class Quiet extends Rates {
+    private static final Table NOTICES = Table.of("notices", Table.Layout.LARGE);
+
+    @Override
+    public List<Table> tables() {
+      return List.of(RATES, NOTICES);
+    }
+
+    @Override
+    public List<EventType> events() {
+      return List.of(EventType.of("noticed", NOTICES, _ -> Map.of()));
+    }
+  }
+
+  /** It is refused once there are rates, since it changes their layout. */
+  public static class Relaid extends Rates {
+    @Override
+    Table table() {
+      return Table.of("rates", Table.Layout.SMALL);
+    }
+  }
+
   /** Its table has a prefix. */
   public static class Queue extends Rates {
     @Override

@@ -67,7 +67,8 @@ public class Vault implements Application {
   }
 
   /** Writes over the file in place, as {@code cp} does, and returns its hash. */
-  static String writeJar(Path jar, Class<? extends Application> provider) throws IOException {
+  public static String writeJar(Path jar, Class<? extends Application> provider)
+      throws IOException {
 
     try (var out = new JarOutputStream(Files.newOutputStream(jar))) {
       out.putNextEntry(new JarEntry("META-INF/services/" + Application.class.getName()));

@@ -123,7 +123,7 @@ final class MixedCluster implements AutoCloseable {
           running
               .values()
               .forEach(job -> assertThat(job.process().isAlive()).as(job::output).isTrue());
-          return nodes.isHealthy(running.keySet());
+          return running.isEmpty() || nodes.isHealthy(running.keySet());
         });
   }
 }

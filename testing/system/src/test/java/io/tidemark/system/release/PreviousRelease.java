@@ -1,7 +1,11 @@
 package io.tidemark.system.release;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -20,9 +24,15 @@ record PreviousRelease(String version, String commit) {
    */
   Path install(Path scratch) throws IOException {
     Path home = Path.of("target", "releases", commit).toAbsolutePath();
-    if (Files.exists(home)) {
-      return home;
+    // Tests in other processes may ask for it at the same time.
+    Path lock = Files.createDirectories(home.getParent()).resolve(commit + ".lock");
+    try (var file = FileChannel.open(lock, CREATE, WRITE);
+        var _ = file.lock()) {
+      return Files.exists(home) ? home : build(scratch, home);
     }
+  }
+
+  private Path build(Path scratch, Path home) throws IOException {
     Programs.assumeInstalled("git");
     var shell = new Shell(Files.createDirectories(scratch));
     Path sources = scratch.resolve("sources.tar");
@@ -34,7 +44,7 @@ record PreviousRelease(String version, String commit) {
     }
     shell.ok("tar xf sources.tar");
     shell.ok("mvn --batch-mode --quiet -Dquick --projects cli --also-make package");
-    Path copy = Files.createTempDirectory(Files.createDirectories(home.getParent()), "partial");
+    Path copy = Files.createTempDirectory(home.getParent(), "partial");
     shell.ok("cp -R cli/target/tidemark/. '" + copy + "'");
     return Files.move(copy, home);
   }
