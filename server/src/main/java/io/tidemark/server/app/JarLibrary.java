@@ -41,6 +41,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -229,7 +230,7 @@ public final class JarLibrary implements Library {
     inUse = used;
     if (!held.equals(wanted)) {
       wanted = held;
-      loaded.keySet().removeIf(this::isSpare);
+      unload((version, _) -> isSpare(version));
       loadings.keySet().removeIf(this::isSpare);
     }
   }
@@ -237,14 +238,19 @@ public final class JarLibrary implements Library {
   /** A version's jars take heap, so its loading makes room. A failure to load stays noted. */
   private void noteLoaded(String version) {
     lastLoaded.add(version);
-    loaded
-        .entrySet()
-        .removeIf(
-            each ->
-                !each.getValue().isEmpty()
-                    && !inUse.contains(each.getKey())
-                    && !listed.containsValue(each.getKey())
-                    && !lastLoaded.contains(each.getKey()));
+    unload(
+        (each, code) ->
+            !code.isEmpty()
+                && !inUse.contains(each)
+                && !listed.containsValue(each)
+                && !lastLoaded.contains(each));
+  }
+
+  /** The mapper remembers each class that it has bound, and with it that class's jars. */
+  private void unload(BiPredicate<String, List<GuardedApplication>> isUnwanted) {
+    if (loaded.entrySet().removeIf(each -> isUnwanted.test(each.getKey(), each.getValue()))) {
+      Json.MAPPER.clearCaches();
+    }
   }
 
   private void makeRoomFor(String version) {

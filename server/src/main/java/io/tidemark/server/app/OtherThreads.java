@@ -6,6 +6,7 @@ import io.tidemark.store.os.Brake;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -104,11 +105,22 @@ public final class OtherThreads implements AutoCloseable {
     return sum;
   }
 
-  /** Whether one of these threads has ended in a jar's code. The node can do without it. */
+  /**
+   * Whether the node can do without what has failed. It goes by the thread, since many exceptions
+   * have no stack trace. The node makes no fork-join pool, and shares only the common one.
+   */
   public static boolean hasFailedInAJar(Thread thread, Throwable failure) {
-    return mayServeAJar(thread)
-        && Arrays.stream(failure.getStackTrace())
-            .anyMatch(frame -> ApplicationLoader.NAME.equals(frame.getClassLoaderName()));
+    if (!(thread instanceof ForkJoinWorkerThread worker)) {
+      return mayServeAJar(thread);
+    }
+    return !worker.getPool().equals(ForkJoinPool.commonPool())
+        || hasFrameOf(ApplicationLoader.NAME, failure)
+        || !hasFrameOf(OtherThreads.class.getClassLoader().getName(), failure);
+  }
+
+  private static boolean hasFrameOf(String loader, Throwable failure) {
+    return Arrays.stream(failure.getStackTrace())
+        .anyMatch(frame -> Objects.equals(loader, frame.getClassLoaderName()));
   }
 
   /** A thread has the context class loader of the code that made it. */

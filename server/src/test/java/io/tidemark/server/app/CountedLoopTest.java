@@ -27,6 +27,9 @@ class CountedLoopTest {
         "for (int i = 0; i < 9; i++) i = 0;",
         "for (int i = 0; ; i++) {}",
         "for (int i = 0; ; i++) { if (i < 9) a[0] = i; }",
+        "for (int i = 0; i * a[0] < 9; i++) {}",
+        "for (int i = 0; i - i < a.length; i++) {}",
+        "for (int i = 0; i < 9; i++) for (int j = 0; j < a.length - 1; j++) a[j] += i;",
         "for (int i = 0; i < 9; i++) a = new int[i];",
         "for (int i = 0; i < 9; i++) a.clone();"
       })

@@ -22,6 +22,7 @@ import io.tidemark.store.app.StoredVersion;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.os.ContextLoader;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.lang.classfile.ClassFile;
@@ -41,6 +42,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -329,6 +331,44 @@ class JarLibraryTest {
     assertThat(codeOf(running, names.get(0))).isSameAs(loaded.get(0));
     assertThat(codeOf(running, names.get(4))).isSameAs(loaded.get(4));
     assertThat(codeOf(running, names.get(1))).isNotSameAs(loaded.get(1));
+  }
+
+  @Test
+  void aVersionWhoseRecordsWereBoundGivesItsMemoryBack() throws Exception {
+    Path source = Files.writeString(folder.resolve("Sale.java"), "public record Sale(int n) {}");
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
+        .isZero();
+    byte[] sale = Files.readAllBytes(folder.resolve("Sale.class"));
+    JarLibrary running = start();
+    List<WeakReference<ClassLoader>> loaders = new ArrayList<>();
+    for (int build = 0; build < 3; build++) {
+      byte[] services = (Shop.class.getName() + " # " + build).getBytes(UTF_8);
+      Path jar = jar("shop.jar", Map.of(Jar.SERVICES, services, "Sale.class", sale));
+      loaders.add(loadAndBindASale(running, Bytes.wrap(Files.readAllBytes(jar))));
+    }
+
+    for (int collections = 0;
+        collections < 20 && !loaders.getFirst().refersTo(null);
+        collections++) {
+      System.gc();
+    }
+
+    assertThat(loaders.getFirst().get()).as("the first version's loader").isNull();
+    assertThat(running.additions()).isEqualTo(3);
+  }
+
+  private static WeakReference<ClassLoader> loadAndBindASale(JarLibrary library, Bytes jar)
+      throws Exception {
+    library.add(storedShop(jar), List.of(jar));
+    ClassLoader loader = loaderOf(library, storedShop(jar));
+    Object sale = Json.MAPPER.readValue("{\"n\": 1}", loader.loadClass("Sale"));
+    assertThat(Json.read(Json.write(sale), sale.getClass())).isEqualTo(sale);
+    assertThat(Json.MAPPER.writeValueAsString(sale)).isEqualTo("{\"n\":1}");
+    return new WeakReference<>(loader);
+  }
+
+  private static ClassLoader loaderOf(JarLibrary library, StoredVersion version) {
+    return ((ContextLoader.Owner) codeOf(library, version.name())).loader();
   }
 
   /** A snapshot keeps the window of its moment on the heap, and a catch-up fills many. */

@@ -1,0 +1,17 @@
+# Versions that were unloaded kept their memory, until a deployment stopped the node
+
+Kind: crash. State: fixed. It came with keeping jars in memory, and no release had it.
+
+**Found by** an independent tester (a model), on real nodes.
+
+**How it showed.** An application with a library of 24 MiB was called once after each deployment, and the 32nd deployment stopped the node. A member could do the same with 131 queries at earlier versions.
+
+**Cause.** Jackson's mapper remembers each class that it has bound. That class keeps its loader, and the loader keeps its jars in direct memory. The earlier test only asked whether a version was loaded anew, and not whether the old one was gone.
+
+**Fix.** `JarLibrary` clears the mapper's caches whenever it unloads a version. A call that still runs the old version can put its classes back, but only until the next unloading.
+
+**Not taken.** Sharing the bytes of equal jars among loaders would end the member's way, but not that of deployments whose jars all differ.
+
+**Test.** `JarLibraryTest.aVersionWhoseRecordsWereBoundGivesItsMemoryBack`, seen to fail without the fix. Both of the tester's cases hold on real nodes.
+
+**Cost.** After an unloading, Jackson examines each class again at its next use. The codecs of ordinary records are not in those caches.
