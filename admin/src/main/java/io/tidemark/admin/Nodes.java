@@ -15,8 +15,10 @@ import io.grpc.stub.ClientCalls;
 import io.netty.handler.ssl.SslContext;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
+import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.replica.status.Recency;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.Credential;
@@ -24,6 +26,7 @@ import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Pem;
 import io.tidemark.server.placement.AddressBook;
 import io.tidemark.server.placement.NodeRegister;
+import io.tidemark.wire.Pages;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ApplicationStatus;
@@ -31,12 +34,15 @@ import io.tidemark.wire.v1.Call;
 import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.RevokeRequest;
+import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
 import io.tidemark.wire.v1.TransferLeaderRequest;
+import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.WriteReply;
 import io.tidemark.wire.v1.WriteRequest;
 import java.io.IOException;
@@ -46,6 +52,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -72,6 +79,7 @@ public final class Nodes implements AutoCloseable {
   private static final Duration ADMIN_DEADLINE = Duration.ofSeconds(15);
   private static final Duration LEASE_MARGIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int READ_TRIES = 3;
 
   private final Supplier<? extends Inventory> cluster;
   private final SslContext tls;
@@ -196,6 +204,35 @@ public final class Nodes implements AutoCloseable {
   @CanIgnoreReturnValue
   public String revoke(RevokeRequest request) {
     return commit("the revocation", _ -> true, leader -> revokeAt(leader, request)).getMessage();
+  }
+
+  /** Every revocation that is Committed by now. It asks the leader again if that has changed. */
+  public List<Row> revocations() {
+    for (int tries = 1; ; tries++) {
+      try {
+        return revocationsAt(stub(leaderToAsk(), ADMIN_DEADLINE));
+      } catch (StatusRuntimeException e) {
+        requirePassing(e);
+        if (tries == READ_TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** No row is ever deleted there, so the pages need not be of one version. */
+  private static List<Row> revocationsAt(TidemarkBlockingStub leader) {
+    var scan = ScanRequest.newBuilder();
+    scan.getOptionsBuilder().setView(View.VIEW_LINEARIZABLE);
+    scan.getRangeBuilder().setTable(Table.REVOKED.name());
+    List<Row> rows = new ArrayList<>();
+    Page page;
+    do {
+      page = leader.scan(scan.build());
+      Pages.rows(page).forEachRemaining(rows::add);
+      scan.getRangeBuilder().setFrom(page.getNext());
+    } while (page.hasNext());
+    return rows;
   }
 
   /**

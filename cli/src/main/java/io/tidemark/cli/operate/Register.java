@@ -1,8 +1,11 @@
 package io.tidemark.cli.operate;
 
+import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Nodes;
 import io.tidemark.api.Principal;
+import io.tidemark.api.Row;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.provenance.SignatureRecord;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The certificates that a cluster's folder has issued. One that is replaced or revoked is copied to
@@ -80,6 +84,23 @@ final class Register {
     if (state == State.REVOKED) {
       SignatureRecord.beside(Path.of(cluster.ca()))
           .noteRevoked(List.of(Identity.read(file).serial()));
+    }
+  }
+
+  /**
+   * Learns what was revoked elsewhere, before this folder revokes. That confirms the checks of
+   * files whose signers have lasted until now. A failure confirms none, and holds nothing up.
+   *
+   * @param isOwn the revocations that the caller has just had made
+   */
+  void catchUp(Nodes nodes, Predicate<Row> isOwn) {
+    try {
+      SignatureRecord.beside(Path.of(cluster.ca()))
+          .noteTable(nodes.revocations().stream().filter(isOwn.negate()).toList());
+    } catch (IOException | StatusRuntimeException e) {
+      System.err.println(
+          "tidemark: warning: the earlier revocations were not copied to the cluster's folder: "
+              + e.getMessage());
     }
   }
 

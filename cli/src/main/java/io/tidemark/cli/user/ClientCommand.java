@@ -22,7 +22,6 @@ import io.tidemark.client.Write;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.provenance.SignatureRecord;
-import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
@@ -193,13 +192,7 @@ public abstract class ClientCommand implements Callable<Integer> {
       List<String> keys = rows.stream().map(row -> row.key().asUtf8()).toList();
       // A later incarnation has revoked this folder's own nodes.
       if (client().admin().status().getIncarnation() == connection.folder.cluster().incarnation()) {
-        // A restore revokes all of its parent's nodes, with no suspicion of what they signed.
-        SignatureRecord.beside(Path.of(connection.folder.cluster().ca()))
-            .noteAllRevoked(
-                rows.stream()
-                    .filter(row -> !row.value().equals(Hindsight.BY_RESTORE))
-                    .map(row -> row.key().asUtf8())
-                    .toList());
+        SignatureRecord.beside(Path.of(connection.folder.cluster().ca())).noteTable(rows);
         if (!ClusterFolder.notedIn(folder).containsAll(keys)) {
           ClusterFolder.noteRevoked(folder, keys);
         }

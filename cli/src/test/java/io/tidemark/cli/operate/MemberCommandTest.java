@@ -2,6 +2,7 @@ package io.tidemark.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.Status;
@@ -24,7 +25,9 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.RevokeRequest;
+import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.WriteReply;
@@ -38,13 +41,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands that change a cluster tell the operator, given a leader that stumbles. */
 class MemberCommandTest {
@@ -52,6 +59,8 @@ class MemberCommandTest {
 
   private final Queue<StatusRuntimeException> changeFailures = new ConcurrentLinkedQueue<>();
   private final Queue<StatusRuntimeException> revokeFailures = new ConcurrentLinkedQueue<>();
+  private final Queue<StatusRuntimeException> scanFailures = new ConcurrentLinkedQueue<>();
+  private final NavigableSet<String> revoked = new ConcurrentSkipListSet<>();
   private final List<String> done = new CopyOnWriteArrayList<>();
   private final StringWriter errors = new StringWriter();
   private ClusterFolder folder;
@@ -162,6 +171,44 @@ class MemberCommandTest {
     assertThat(errors.toString()).contains("finish the upgrade");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"cert revoke --force --serial %s", REPLACE, "member remove a-2"})
+  void aRepeatedRevocationClearsNoFileThatWasCheckedSinceTheFirst(String command)
+      throws IOException {
+    Path record = noteChecksOfBothNodes();
+    revoked.addAll(List.of("0a", folder.serial("a-2")));
+
+    assertThat(run(command.formatted(folder.serial("a-2")))).isZero();
+    assertThat(Files.readAllLines(record)).contains("seen by-a-1").doesNotContain("seen by-a-2");
+  }
+
+  @Test
+  void aFirstRevocationClearsThem() throws IOException {
+    Path record = noteChecksOfBothNodes();
+    scanFailures.add(said(Status.UNAVAILABLE, ErrorCode.UNAVAILABLE));
+
+    assertThat(run(REPLACE)).isZero();
+    assertThat(Files.readAllLines(record)).contains("seen by-a-2");
+  }
+
+  @Test
+  void oneThatCannotLearnOfEarlierOnesIsMadeAndClearsNone() throws IOException {
+    Path record = noteChecksOfBothNodes();
+    String serial = folder.serial("a-2");
+    scanFailures.add(said(Status.PERMISSION_DENIED, ErrorCode.FORBIDDEN));
+
+    assertThat(run(REPLACE)).isZero();
+    assertThat(done).contains("revoke " + serial);
+    assertThat(Files.readAllLines(record)).noneMatch(line -> line.startsWith("seen"));
+  }
+
+  private Path noteChecksOfBothNodes() throws IOException {
+    return Files.writeString(
+        folder.root().resolve("certs/signatures"),
+        "checked %s name/a-1 by-a-1\nchecked %s name/a-2 by-a-2"
+            .formatted(folder.serial("a-1"), folder.serial("a-2")));
+  }
+
   private int run(String command) {
     String[] words = (command + " --dir=.").split(" ", -1);
     words[words.length - 1] = "--dir=" + folder.root();
@@ -191,6 +238,24 @@ class MemberCommandTest {
     @Override
     public void revoke(RevokeRequest request, StreamObserver<AdminReply> replies) {
       answer("revoke " + request.getSerial(), revokeFailures, replies);
+    }
+
+    /** Gives one revocation to a page. */
+    @Override
+    public void scan(ScanRequest request, StreamObserver<Page> replies) {
+      StatusRuntimeException failure = scanFailures.poll();
+      if (failure != null) {
+        replies.onError(failure);
+        return;
+      }
+      var page = Page.newBuilder();
+      String key = revoked.ceiling(request.getRange().getFrom().toStringUtf8());
+      if (key != null) {
+        page.addRowsBuilder().setKey(ByteString.copyFromUtf8(key));
+        page.setNext(ByteString.copyFromUtf8(key + "\0"));
+      }
+      replies.onNext(page.build());
+      replies.onCompleted();
     }
 
     @Override

@@ -7,6 +7,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
 import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
 import io.tidemark.replica.answer.Revocations;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +17,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * A file beside the authority's certificate, which lists the revoked certificates, and the backups
@@ -41,17 +42,28 @@ public final class SignatureRecord {
     return new SignatureRecord(caFile.toAbsolutePath().resolveSibling("signatures"));
   }
 
-  /** Notes revocations that have just been made: serial numbers, and names with their prefix. */
+  /**
+   * Notes serial numbers, and names with their prefix. It confirms no check, since a revocation may
+   * repeat one that was made elsewhere: call {@link #noteTable} before revoking.
+   */
   public void noteRevoked(Collection<String> keys) throws IOException {
-    confirmChecks(keys::contains);
-    addRevoked(keys);
+    add(keys.stream().map(key -> REVOKED + key).toList());
   }
 
-  /** Notes all that the cluster has revoked by now, at whatever time. */
-  public void noteAllRevoked(Collection<String> keys) throws IOException {
+  /** Notes the cluster's whole table of revocations, and so confirms the other signers' checks. */
+  public void noteTable(List<Row> revocations) throws IOException {
+    // A restore revokes all of its parent's nodes, with no suspicion of what they signed.
+    noteAllRevoked(
+        revocations.stream()
+            .filter(row -> !row.value().equals(Bytes.utf8(Revocations.BY_RESTORE)))
+            .map(row -> row.key().asUtf8())
+            .toList());
+  }
+
+  void noteAllRevoked(Collection<String> keys) throws IOException {
     if (isWritable()) {
-      addRevoked(keys);
-      confirmChecks(_ -> true);
+      noteRevoked(keys);
+      confirmChecks();
     }
   }
 
@@ -76,18 +88,13 @@ public final class SignatureRecord {
     other.add(lines());
   }
 
-  private void addRevoked(Collection<String> keys) throws IOException {
-    add(keys.stream().map(key -> REVOKED + key).toList());
-  }
-
-  private void confirmChecks(Predicate<String> ofSigner) throws IOException {
+  private void confirmChecks() throws IOException {
     var lines = new LinkedHashSet<>(lines());
     add(
         lines.stream()
             .filter(line -> line.startsWith(CHECKED))
             .map(line -> List.of(line.split(" ", -1)))
             .filter(words -> words.stream().noneMatch(key -> lines.contains(REVOKED + key)))
-            .filter(words -> words.stream().anyMatch(ofSigner))
             .map(words -> SEEN + words.getLast())
             .toList());
   }

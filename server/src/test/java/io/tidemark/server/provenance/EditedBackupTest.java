@@ -116,6 +116,7 @@ class EditedBackupTest {
     BackupJudge early =
         read(signed(cluster, 2500, node::sign), SigningNode.signersIn(folder, authority));
     early.noteSeen();
+    SignatureRecord.beside(caFile).noteTable(List.of());
     SignatureRecord.beside(caFile).noteRevoked(List.of(early.provenance().certificate()));
     Path next = Files.createDirectory(folder.resolve("next"));
     Signers.handOn(caFile, Files.copy(caFile, next.resolve("ca.pem")));
