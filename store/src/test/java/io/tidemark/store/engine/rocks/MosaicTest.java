@@ -23,7 +23,6 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.files.Overlay;
 import io.tidemark.store.engine.rocks.files.SoundTables;
 import io.tidemark.store.history.RangeRepair;
 import io.tidemark.store.history.StateDigest;
@@ -36,10 +35,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -145,98 +142,6 @@ class MosaicTest {
     Files.delete(byAge(tables("behind", Column.SMALL)).getLast());
 
     assertWhole(rig, unusable("behind"), unusable("ahead"));
-  }
-
-  @Test
-  void prototypeOnTheKnownCase() throws Exception {
-    Rig rig = run(Database::endCompactions);
-    Files.delete(byAge(tables("ahead", Column.SMALL)).getFirst());
-    Files.delete(byAge(tables("behind", Column.SMALL)).getLast());
-    List<byte[]> keys = balanceKeys(150);
-    var truth = versions(rig, keys);
-    try (View end = rig.model.view()) {
-      System.out.println("DBG keys " + StateDigest.of(end).keys());
-    }
-    long[] ends = {0, 70, 220, 240, 300};
-    for (int i = 1; i < ends.length; i++) {
-      long after = ends[i - 1];
-      long through = ends[i];
-      long count = truth.values().stream().filter(v -> v > after && v <= through).count();
-      System.out.println("DBG balances through " + through + ": " + count);
-    }
-    assertThat(overlay(keys, true)).contains(truth);
-  }
-
-  @ParameterizedTest
-  @MethodSource("seeds")
-  void prototypeAtRandom(long seed) throws Exception {
-    random = new Random(seed);
-    List<byte[]> keys = balanceKeys(4);
-    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
-    try (rig;
-        var behind = RocksEngine.open(temp.resolve("behind"), Rig.SMALLEST)) {
-      for (int seqno = 1; seqno <= 24; seqno++) {
-        byte[] key = keys.get(random.nextInt(keys.size()));
-        try (View before = rig.model.view()) {
-          byte[] value = before.get(key) == null ? noise(8) : null;
-          log.add(rig.prepare(writer -> writer.replace(key, value, before.get(key))));
-        }
-        for (RocksEngine engine : List.of(rig.engine, behind)) {
-          engine.apply(List.of(log.getLast()));
-          if (random.nextInt(4) == 0) {
-            engine.flush();
-            if (random.nextInt(4) == 0) {
-              joinTheNewest(new ColumnFiles(engine.state().database(), Column.SMALL));
-            }
-          }
-        }
-      }
-    }
-    var truth = versions(rig, keys);
-    for (Path one : tables("ahead", Column.SMALL)) {
-      for (Path other : tables("behind", Column.SMALL)) {
-        Files.move(one, temp.resolve("one"));
-        Files.move(other, temp.resolve("other"));
-        for (boolean strict : List.of(false, true)) {
-          String outcome =
-              overlay(keys, strict)
-                  .map(
-                      found ->
-                          found.equals(truth)
-                              ? "right"
-                              : truth.keySet().containsAll(found.keySet()) ? "wrong" : "revived")
-                  .orElse("refused");
-          System.out.println("DBG strict=" + strict + " " + outcome);
-        }
-        Files.move(temp.resolve("one"), one);
-        Files.move(temp.resolve("other"), other);
-      }
-    }
-  }
-
-  private Optional<Map<Bytes, Long>> overlay(List<byte[]> keys, boolean strict) throws IOException {
-    Trees.delete(temp.resolve("struck"));
-    return Overlay.of(
-        temp.resolve("ahead/db"), temp.resolve("behind/db"), temp.resolve("struck"), keys, strict);
-  }
-
-  private static List<byte[]> balanceKeys(int count) {
-    return Rig.SPACES.subList(0, 2).stream()
-        .flatMap(space -> LongStream.range(0, count).mapToObj(n -> Rig.key(space, "k" + n)))
-        .toList();
-  }
-
-  private static Map<Bytes, Long> versions(Rig rig, List<byte[]> keys) {
-    Map<Bytes, Long> versions = new TreeMap<>();
-    try (View end = rig.model.view()) {
-      for (byte[] key : keys) {
-        var row = end.get(key);
-        if (row != null) {
-          versions.put(Bytes.wrap(key), row.seqno());
-        }
-      }
-    }
-    return versions;
   }
 
   /** So no repair is right in both, though the one row in question is sound where it is alive. */
