@@ -15,7 +15,12 @@ Besides, the engine waits only 30 s for a close, and then throws an `Error`, at 
 **Failed tries.** Cancelling the background work before the close does not wake the waiting flush. The process cannot open the files again while RocksDB holds their lock.
 Refusing only the resumption after a folder's sync is not possible, since the Java binding fails on that reason before it asks the listener.
 
-**Left.** An embedded store cannot open itself again, so it still lets RocksDB resume.
+**Left.** An embedded store cannot open itself again, so it still lets RocksDB resume. Two more cures were tried, with a program that used only RocksDB 11.8.1:
+
+- Cancelling the background work, with and without `avoid_flush_during_shutdown`, ends the resumption but not its flush. The close still hung, and so did `System.exit`. Such a process must be killed.
+- By my reading, that flush wakes only when another one ends. So I tried to queue a second before cancelling. RocksDB refuses any flush while its writes are stopped.
+
+The node's cure was weighed and not built. The store would have to keep all that it has not flushed, open the engine again and apply that again. As RocksDB's resumption can only be refused as a whole, every full disk that its flush meets would then end the program's open snapshots, and its reads until the opening succeeds. That fault is far more common than this one.
 
 **Tests.** `FullFolderIT`, seen to fail without the fix. `DatabaseTest.aCloseThatHangsIsAnErrorWhichStopsANode` covers the limit.
 

@@ -12,6 +12,6 @@ Kind: lost data. State: fixed.
 
 **Fix.** `StateFolder.prepare` takes the unfinished opening back before either check. The embedded store now locks its folder before that, so that a second program cannot undo the first one's opening.
 
-**Test.** `StoreFolderTest.aFileThatOnlyAnUnfinishedOpeningHasIsPutBack`.
+**Test.** `StoreFolderTest.aFileThatOnlyAnUnfinishedOpeningHasIsPutBack`. A real program was later killed at 61 steps of an opening that goes back to a checked list, among them the moment at which `CURRENT` is gone. The next opening had every commit each time.
 
 **Cost.** None.
