@@ -1,6 +1,6 @@
 # Repeating a revocation cleared a backup that was checked since the first
 
-Kind: security. State: fixed, but for one case of a failover.
+Kind: security. State: fixed.
 
 **Found by** an independent tester (a model), on real nodes.
 
@@ -10,8 +10,8 @@ Kind: security. State: fixed, but for one case of a failover.
 
 **Fix.** Only the cluster's table of revocations confirms a check now. Each command that revokes first reads that table from the leader (`Register.catchUp`). If it cannot, it warns, revokes all the same, and confirms nothing.
 
-**What remains.** A failover with stand-ins has no leader to ask before its recovery, which itself revokes the lost machines. So it reads the table afterwards, and passes over those machines' rows that a node has committed. Such a row may also restore an earlier revocation that the surviving disks lacked, and the table does not say so. Counting all of them would refuse every sound backup that was first checked during the outage.
+A failover with stand-ins confirms none either. It has no leader to ask before its recovery, which itself revokes the lost machines. A first version read the table afterwards, and passed over the rows that the recovery had committed. But those also restore earlier revocations from the archive, and the table does not tell the two apart.
 
 **Tests.** `MemberCommandTest.aRepeatedRevocationClearsNoFileThatWasCheckedSinceTheFirst` failed before, for all three commands. `aFirstRevocationClearsThem` and `oneThatCannotLearnOfEarlierOnesIsMadeAndClearsNone` show the other two paths. `EditedBackupTest.aBackupThatAStolenKeySignsAfterItsRevocationIsRefused` now notes the table before it revokes, as the commands do.
 
-**Cost.** One more read for each command that revokes.
+**Cost.** One more read for each command that revokes. After such a failover, a lost machine's file needs `--unsigned` if it was first checked since the folder last read the table.

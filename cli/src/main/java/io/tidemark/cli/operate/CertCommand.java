@@ -181,7 +181,7 @@ public final class CertCommand {
       if (!force && target.name.isEmpty()) {
         requireUnused(meant.getFirst(), nodes);
       }
-      register.catchUp(nodes, _ -> false);
+      register.catchUp(nodes);
       System.out.println(
           nodes.revoke(
               RevokeRequest.newBuilder()

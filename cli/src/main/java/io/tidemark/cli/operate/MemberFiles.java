@@ -165,7 +165,7 @@ final class MemberFiles {
       // An addition that was interrupted leaves one that the register does not list.
       register.note(cert, State.REPLACED);
     }
-    register.catchUp(nodes, _ -> false);
+    register.catchUp(nodes);
     revoke(register.unrevokedOf(new Principal(name, Role.NODE)), register, nodes);
   }
 

@@ -5,7 +5,6 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.api.Principal;
-import io.tidemark.api.Row;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.provenance.SignatureRecord;
 import java.io.IOException;
@@ -17,7 +16,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * The certificates that a cluster's folder has issued. One that is replaced or revoked is copied to
@@ -90,13 +88,10 @@ final class Register {
   /**
    * Learns what was revoked elsewhere, before this folder revokes. That confirms the checks of
    * files whose signers have lasted until now. A failure confirms none, and holds nothing up.
-   *
-   * @param isOwn the revocations that the caller has just had made
    */
-  void catchUp(Nodes nodes, Predicate<Row> isOwn) {
+  void catchUp(Nodes nodes) {
     try {
-      SignatureRecord.beside(Path.of(cluster.ca()))
-          .noteTable(nodes.revocations().stream().filter(isOwn.negate()).toList());
+      SignatureRecord.beside(Path.of(cluster.ca())).noteTable(nodes.revocations());
     } catch (IOException | StatusRuntimeException e) {
       System.err.println(
           "tidemark: warning: the earlier revocations were not copied to the cluster's folder: "

@@ -68,12 +68,6 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
         named.forEach(node -> vouchFor(node, request.build(), nodes));
       }
       Await.until("a leader", patience, () -> nodes.leader(named).isPresent());
-      // What the recovery has revoked is committed in a node's name.
-      List<String> own = ofLostMachines.stream().map(entry -> entry.identity().serial()).toList();
-      register.catchUp(
-          nodes,
-          row ->
-              own.contains(row.key().asUtf8()) && cluster.names().contains(row.value().asUtf8()));
       MemberFiles.revoke(ofLostMachines, register, nodes);
       var files = new MemberFiles(cluster, folder.path());
       for (Member member : members) {
