@@ -10,10 +10,11 @@ Kind: loss. State: partly fixed.
 | --- | --- | --- | --- |
 | Replaced machines answered for the old cluster | A greeting had only the number of members | All must know the same machines | `ArchiveAccessTest.aReplacedMachineDoesNotAnswerForItsReplacement` |
 | A take-over happened after it was reported as refused | The node waits for a majority beyond the caller's deadline | The client reports it as unknown | `AdminCommandTest` |
-| A rehearsal that may only read stopped production | The old nodes were told before anything was written | They are asked before the record is stored, and told afterwards | None yet |
+| A rehearsal that may only read stopped production | The old nodes were told before anything was written | They are asked before the record is stored, and told afterwards | `OldNodesTest.aRehearsalThatMayOnlyReadTheOldArchiveStopsNobody` |
 | A take-over from `certs/` alone left the old archive alone | That folder has no note of its place | It needs `--old-archive-lost` | `RestoreSuccessionTest` |
 
-**Open.** Nothing has been tried for these two.
+[A second successor](second-successor-asks-nobody.md) has a page of its own.
 
-- A second successor with an archive of its own asks only the stopped parent, and not the first successor. `TakeOvers` gives `OldNodes` the succession of its own archive, and not that of the parent's. There is no test yet.
+**Open.** Nothing has been tried for this one.
+
 - If all machines were replaced, and all run again, they agree with each other (`ArchiveAccessTest.norIfEveryMachineWasReplaced`). Their answers could be checked against the archive's revocations.

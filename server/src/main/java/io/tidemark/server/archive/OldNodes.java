@@ -3,10 +3,12 @@ package io.tidemark.server.archive;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,9 +44,54 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
     }
   }
 
-  /** Returns those that run, and throws unless each of them can be stopped. It stops none. */
-  List<Address> requireAllAnswer(Succession succession, Greeter greeter) throws IOException {
-    Set<Long> views = ConcurrentHashMap.newKeySet();
+  /**
+   * Asks them, records the take-over in both archives, and only then stops them. So a cluster that
+   * cannot write there stops nobody, and each stop has a record that says whose it is.
+   *
+   * @param lastKnown where the parent had its archive, which may be the own place
+   * @throws IOException only if nothing has been done
+   */
+  void replace(
+      Archive own, Heir heir, URI lastKnown, long firstTerm, TxId restored, Greeter greeter)
+      throws IOException {
+    Succession succession = Succession.of(own);
+    succession.requireMayTakeOver(firstTerm);
+    requireParentIsLast(succession);
+    URI place = find(heir, lastKnown);
+    List<Address> running =
+        heir.visit(place, parents -> requireAllAnswer(Succession.of(parents), firstTerm, greeter));
+    try {
+      long now = System.currentTimeMillis();
+      succession.takeOver(firstTerm, restored, now);
+      heir.succeed(place, firstTerm, restored, now);
+      // Of two successors that have asked at once, at least one sees the other's record.
+      requireParentIsLast(heir.visit(place, Succession::of));
+    } catch (IOException e) {
+      throw new TidemarkException(
+          ErrorCode.UNKNOWN, "the take-over is not complete: " + ArchiveHealth.reasonOf(e));
+    }
+    stop(running, greeter);
+  }
+
+  private static URI find(Heir heir, URI lastKnown) throws IOException {
+    try {
+      return heir.findParent(lastKnown);
+    } catch (IOException e) {
+      throw refusal(
+          "the old archive %s cannot be read (%s), and so cannot show which nodes last had it"
+              .formatted(lastKnown, ArchiveHealth.reasonOf(e)));
+    }
+  }
+
+  /**
+   * Returns those that run, and throws unless each of them can be stopped. It stops none.
+   *
+   * @param succession that of the parent's archive
+   */
+  List<Address> requireAllAnswer(Succession succession, long firstTerm, Greeter greeter)
+      throws IOException {
+    succession.requireMayTakeOver(firstTerm);
+    Set<Greeting> answers = ConcurrentHashMap.newKeySet();
     List<Address> running = thatCanRun(succession);
     List<Address> silent = running;
     for (int calls = 0; calls < MOST_CALLS; calls++) {
@@ -54,15 +101,22 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
               greeter,
               false,
               answer -> {
-                views.add(answer.getMachines());
+                answers.add(answer);
                 return canStop(answer);
               });
     }
     if (!silent.isEmpty()) {
       throw refusal("the old nodes at %s do not confirm that they will stop".formatted(silent));
     }
-    if (views.size() > 1) {
+    if (answers.stream().map(Greeting::getMachines).distinct().count() > 1) {
       throw refusal("the old nodes do not agree on their machines, so some may have been replaced");
+    }
+    if (!succession.isRecorded(firstTerm) && answers.stream().anyMatch(Greeting::getStopped)) {
+      throw refusal("the old nodes were stopped by another successor, whose nodes may still run");
+    }
+    if (!running.isEmpty() && !succession.isKnownToBeReal(parent.incarnation())) {
+      throw refusal(
+          "the old nodes may be those of a rehearsal, and those that it was made from may still run");
     }
     return running;
   }
@@ -91,15 +145,19 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
 
   /** Two nodes cannot listen on one address of loopback. Any other may name two machines. */
   private List<Address> thatCanRun(Succession succession) throws IOException {
-    if (parent.peers().isEmpty() || succession.lastOtherOwner() != parent.incarnation()) {
-      throw refusal("this cluster's folder does not list the nodes that last had the archive");
-    }
+    requireParentIsLast(succession);
     return parent.peers().stream()
         .map(Address::parse)
         .filter(
             old ->
                 successors.stream().noneMatch(own -> own.isOnLoopback() && own.peer().equals(old)))
         .toList();
+  }
+
+  private void requireParentIsLast(Succession succession) throws IOException {
+    if (parent.peers().isEmpty() || succession.lastOtherOwner() != parent.incarnation()) {
+      throw refusal("this cluster's folder does not list the nodes that last had the archive");
+    }
   }
 
   /** Greets all at once, and leaves out those that answer as wanted. */
@@ -115,7 +173,7 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
     return rest;
   }
 
-  private static IOException refusal(String reason) {
+  static IOException refusal(String reason) {
     return new Succession.ConflictException(
         ("the take-over is refused, since %s. Whatever they confirmed afterwards would be lost. Turn"
                 + " them off for good, and then give --old-nodes-stopped")

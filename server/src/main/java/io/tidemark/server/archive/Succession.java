@@ -177,6 +177,11 @@ public final class Succession {
                 archive.incarnation(), Kind.DECLARED, Long.toString(firstTerm)));
   }
 
+  /** Whether an incarnation was founded or declared real, and has not just begun an archive. */
+  boolean isKnownToBeReal(long incarnation) {
+    return incarnation == 0 || identity.first(Kind.DECLARED, incarnation).isPresent();
+  }
+
   /** The last incarnation but the archive's own that has taken it over, or else 0. */
   long lastOtherOwner() {
     return chain.stream()

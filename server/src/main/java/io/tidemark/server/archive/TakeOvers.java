@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
@@ -73,13 +72,9 @@ final class TakeOvers {
         throw ArchiveAccess.notThere();
       }
       if (!areOldNodesStopped && !succession.isDeclaredReal(firstTerm)) {
-        succession.requireMayTakeOver(firstTerm);
         var old = new OldNodes(ParentCluster.beside(config.tls().ca()), config.members());
-        List<Address> running = old.requireAllAnswer(succession, peers::greet);
-        // A cluster that cannot write to the archive must stop nobody.
-        mayHaveEffect = true;
-        succession.takeOver(firstTerm, restored, System.currentTimeMillis());
-        old.stop(running, peers::greet);
+        old.replace(archive, heir, parentsPlace(), firstTerm, restored, peers::greet);
+        succession = Succession.of(archive);
       }
       mayHaveEffect = true;
       succession.takeOver(firstTerm, restored, System.currentTimeMillis());
@@ -114,6 +109,14 @@ final class TakeOvers {
       }
     }
     return Heir.PARENT_IS_TOLD;
+  }
+
+  /** Only the parent's archive shows whether another successor has come first. */
+  private URI parentsPlace() throws IOException {
+    if (SeenArchive.ofParent(config.tls().ca()).isEmpty()) {
+      throw OldNodes.refusal("this node lacks the note of where the old nodes have their archive");
+    }
+    return parentsOtherPlace().orElse(heir.url());
   }
 
   private Optional<URI> parentsOtherPlace() throws IOException {

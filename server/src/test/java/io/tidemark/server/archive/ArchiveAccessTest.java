@@ -386,7 +386,8 @@ class ArchiveAccessTest {
 
     assertThatThrownBy(
             () ->
-                oldNodes("a:1", "b:1", "c:1").requireAllAnswer(Succession.of(successors), network))
+                oldNodes("a:1", "b:1", "c:1")
+                    .requireAllAnswer(Succession.of(successors), RESTORED_AT, network))
         .hasMessageContainingAll("[b:1, c:1] do not confirm", "--old-nodes-stopped");
     assertThat(reached.evidence().state()).isEqualTo(State.REACHED);
   }
@@ -431,17 +432,19 @@ class ArchiveAccessTest {
         (_, _) -> CompletableFuture.completedFuture(Greeting.getDefaultInstance());
 
     for (OldNodes.Greeter network : List.of(grown, ofAnEarlierRelease)) {
-      assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(succession, network))
+      assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(succession, RESTORED_AT, network))
           .hasMessageContaining("do not confirm");
     }
-    assertThatThrownBy(() -> oldNodes().requireAllAnswer(succession, grown))
+    assertThatThrownBy(() -> oldNodes().requireAllAnswer(succession, RESTORED_AT, grown))
         .hasMessageContaining("does not list");
     var rehearsal = new ParentCluster(7, List.of("a:1"), TxId.ZERO, 0);
-    assertThatThrownBy(() -> new OldNodes(rehearsal, List.of()).requireAllAnswer(succession, grown))
+    assertThatThrownBy(
+            () ->
+                new OldNodes(rehearsal, List.of()).requireAllAnswer(succession, RESTORED_AT, grown))
         .hasMessageContaining("does not list");
     succession.takeOver(RESTORED_AT, CUT, RESTORED_AT);
     Succession sibling = Succession.of(archive.in(2 * RESTORED_AT));
-    assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(sibling, grown))
+    assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(sibling, RESTORED_AT, grown))
         .hasMessageContaining("does not list");
   }
 
@@ -469,7 +472,7 @@ class ArchiveAccessTest {
                     .setMachines(address.host().equals("aware") ? 2 : 1)
                     .build());
     return catchThrowable(
-        () -> oldNodes(peers).requireAllAnswer(Succession.of(successors), network));
+        () -> oldNodes(peers).requireAllAnswer(Succession.of(successors), RESTORED_AT, network));
   }
 
   @Test

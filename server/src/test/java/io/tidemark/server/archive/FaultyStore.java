@@ -24,6 +24,8 @@ final class FaultyStore implements ObjectStore {
   /** Whether it refuses to overwrite, as a bucket under a retention policy does. */
   boolean isWriteOnce;
 
+  boolean isReadOnly;
+
   int refusals;
   int chunkPuts;
   int copyPuts;
@@ -35,6 +37,9 @@ final class FaultyStore implements ObjectStore {
   @Override
   public void put(String name, byte[] content) throws IOException {
     maybeFail();
+    if (isReadOnly) {
+      throw new IOException("Access denied");
+    }
     if (isWriteOnce && objects.containsKey(name)) {
       refusals++;
       throw new RefusedException(new IOException("the retention policy protects " + name));

@@ -101,12 +101,13 @@ class ArchiveOwnerIT {
       try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
         shell.eventually("tidemark status --dir new --json", WRITABLE);
         shell.ok("mv archive unmounted");
-        assertThat(shell.ok("tidemark archive take-over --dir new --timeout 100"))
-            .contains("could not be used");
+        String takeOver = "tidemark archive take-over --dir new --timeout 100";
+        assertThat(shell.run(takeOver).output()).contains("is refused", "cannot be read");
+        assertThat(shell.ok(takeOver + " --old-nodes-stopped")).contains("could not be used");
         shell.eventually("tidemark status --dir old", "as one of its nodes says");
 
         shell.ok("mv -T unmounted archive");
-        shell.ok("tidemark archive take-over --dir new");
+        shell.ok(takeOver);
         assertThat(shell.ok("tidemark scan --dir new sys.revoked")).contains("name/south");
       }
     }
