@@ -52,7 +52,7 @@ The one case that was run on balances was refused by it all the same.
 A second prototype, which was not kept, took an old row from one state wherever a get in the other failed at its lost table. On the known issue's case it built a state that opened as sound, and had 960 keys of 979.
 Exactly 19 balances of that case were last written in versions 221 to 240, which are those of the second state's lost table. So it most likely took its keys from that state's remains, and replayed the log only from 240. Those 19 rows are sound in the first state.
 
-**A third prototype, and why it lost rows.** It lays the first state's newer rows over the second's older ones. A key comes from the first state if a get succeeds there. Otherwise it comes from the second, if its version is no later than the first's lost table. It refuses unless an older table of level 0 shows that the second's lost table began after that. It gives exactly the right balances in the known issue's case.
+**A third prototype, and why it lost rows.** Commit 7054c913 lays the first state's newer rows over the second's older ones. A key comes from the first state if a get succeeds there. Otherwise it comes from the second, if its version is no later than the first's lost table. It refuses unless an older table of level 0 shows that the second's lost table began after that. It gives exactly the right balances in the known issue's case.
 
 It was then run on small random histories, for each pair of lost tables. Of 329 pairs that it accepted, **9 gave wrong balances, and each that was looked at lacked a live row**. It assumed that whatever is newer than a table lies above it. But a flush ingests its table, and RocksDB puts that beneath any table which lacks its very keys, even one whose range spans them. So a get can fail at an old table while the key's newest write lies below.
 A delete can sink past the lost table in the same way, and be compacted away with its row. The second state would then bring that row back. That needs three levels in use, and was not run.
