@@ -119,9 +119,11 @@ final class SegmentWriter implements LogWriter, AutoCloseable {
     switch (next) {
       case Change.Append _ -> appendRun(before);
       case Change.Cut(long ticket, LogPosition at, boolean reset) -> {
-        startSegment(at, reset);
         if (reset && at.terms().breakTerm() != before.end().terms().breakTerm()) {
-          hashes.clear(); // They may be of the side that was given up.
+          // They may be of the side that was given up.
+          hashes.clearBefore(() -> startSegment(at, reset));
+        } else {
+          startSegment(at, reset);
         }
         synced = new Synced(ticket, at, before.vote(), before.appendedBytes());
       }

@@ -96,9 +96,13 @@ final class TrimmedHashes {
     names().reversed().stream().skip(affordable).forEach(disk::delete);
   }
 
-  synchronized void clear() {
+  /**
+   * Deletes all, and keeps no more until the reset has retired the segments that they came from.
+   */
+  synchronized void clearBefore(Runnable reset) {
     names().forEach(disk::delete);
     disk.syncFolder();
+    reset.run();
   }
 
   /** The block with the entry that held this sequence number, if that is kept. */

@@ -1,6 +1,7 @@
 package io.tidemark.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.api.TxId;
 import io.tidemark.log.disk.Disk;
@@ -86,6 +87,31 @@ class TrimmedHashesTest {
 
     reset(new LogPosition(new TxId(9, 20_000), 8, terms.afterRecovery(9, 15_000, 1)));
     assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void aCrashDuringThatResetLeavesNoneBesideTheNewLog() {
+    append(2000);
+    trim();
+    var checkpoint =
+        new LogPosition(new TxId(9, 20_000), 8, log.log().terms().afterRecovery(9, 15_000, 1));
+    int resets = 0;
+    for (int changes = 0; changes < 40; changes++) {
+      SimulatedDisk failing = disk.copy();
+      SegmentedLog old = SegmentedLog.open(failing, KEEPS_NOTHING, random, ends.getLast().seqno());
+      old.log().reset(checkpoint);
+      failing.failAfter(changes);
+      var _ = catchThrowable(old.writer()::step);
+      failing.crash();
+
+      SegmentedLog reopened =
+          SegmentedLog.open(failing, KEEPS_NOTHING, random, ends.getLast().seqno());
+      if (reopened.log().last().equals(checkpoint.id())) {
+        resets++;
+        assertThat(reopened.reader().trimmedAround(ends.getFirst().seqno())).isEmpty();
+      }
+    }
+    assertThat(resets).isBetween(1, 39);
   }
 
   private void reset(LogPosition checkpoint) {
