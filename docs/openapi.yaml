@@ -1373,6 +1373,7 @@ components:
           examples: [payment, netting, hold, hold_ended, funding, limit, freeze, rules, close, heartbeat]
         cursor: {type: string, description: Resumes just after this line.}
         head: {type: string, description: "In a `heartbeat`, an unsigned head that reaches the cursor, if the request showed a head."}
+        signed_head: {type: string, description: "In a `heartbeat`, a newer signed head, if the request showed a signed one."}
         txid: {$ref: "#/components/schemas/TxId"}
         at_ms: {type: integer, format: int64}
         from: {type: string, description: The paying account of a `payment` or a `hold`.}
@@ -1407,6 +1408,7 @@ components:
       required: [transactions, through]
       properties:
         head: {type: string, description: "An unsigned head that reaches `through`, if the request showed a head."}
+        signed_head: {type: string, description: "A newer signed head, if the request showed a signed one."}
         through: {$ref: "#/components/schemas/TxId"}
         transactions:
           type: array

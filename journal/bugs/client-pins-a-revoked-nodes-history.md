@@ -17,3 +17,6 @@ The trial missed second opinions, a revoked node of the same history, and one th
 **Test.** In `SchedulingTest`: `aNewClientDoesNotKeepTheHistoryOfARevokedNodeThatGreetsFirst`, `aClientFollowsARecoveryOnlyOnTheWordOfANodeThatIsVouchedFor`, `aRevokedSecondOpinionPinsNoHistory` and `aHeadThatCameBeforeItsNodeWasVouchedForIsKeptOnlyOnceItIs`. Each was seen to fail without its fix.
 
 **Cost.** None.
+
+**A lead that was dismissed,** by reading. A client that is given no cluster ID still takes that of the first node to greet it. But a node refuses to start unless its certificate names the cluster in its settings, so a revoked node that runs this program greets with the true ID.
+Only an altered program could send another, which would shut a new client out and give it no false answer. `clusterId` prevents that, and the command line sets it from a cluster's folder.

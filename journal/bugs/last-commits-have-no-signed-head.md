@@ -20,6 +20,19 @@ Kind: loss. State: fixed for callers that take signed heads, with the exceptions
 In three alternating pairs of `bench steady --accounts 100000 --rate 40000 --seconds 15` on 32 cores, the client took 26 to 32 µs a transaction, against 22 to 29 before. A follower took 38 to 45, against 36 to 44. The excess p99 was 14 to 19 ms, against 11 to 17. The peak was not measured.
 A signer may not have the commit on its own disk yet, so `status` can name a silent node as a holder that turns out to lack it.
 
-**What is left.** A reader of a feed gets its signature up to 150 ms after a page. An HTTPS or gRPC caller gets signed heads only if it shows one.
-A follower that reports a new term's commit before its own watermark is in that term cannot sign it until then. `ResumedSnapshotTest.aTrueHeadStopsThePairThoughItWasNotYetSigned` is the known issue.
-That test itself can never pass. `anUnsignedClaimIsContradictedAndStopsNothing` gives the nodes the same inputs, as a bank could, and requires that they serve on.
+## Feeds, and the first moments of a term
+
+The first fix left two gaps, which the known issues listed.
+
+| Gap | Fix | Test |
+| --- | --- | --- |
+| A reader of a feed got its signature up to 150 ms after a page | The page brings it in `signed_head`, unless the stream's last one reaches as far | `HeadsIT.thePageThatShowsACommitBringsItsSignedHead`, and the test after it for HTTPS |
+| A follower said Committed on the leader's word before its own watermark was in that term. It did not yet know the term's epoch, and so could not sign | It waits for that watermark | `SignableRepliesTest` |
+
+**Cost.** Most pages are 1,500 bytes longer. After an election, a follower's first answers wait until it hears of the term's first commit. Neither was measured.
+
+## What is left, and why no fix is possible
+
+An HTTPS or unary gRPC caller gets signed heads only if it shows one. A node that has just committed a recovery signs nothing until that is on its own disk.
+`ResumedSnapshotTest.aTrueHeadStopsThePairThoughItWasNotYetSigned` is the known issue, and can never pass. `anUnsignedClaimIsContradictedAndStopsNothing` gives the nodes the same inputs, as a bank could, and requires that they serve on.
+Sending a signed head to a caller that has not asked would not help, since it keeps only what it shows.

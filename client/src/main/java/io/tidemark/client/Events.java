@@ -27,7 +27,7 @@ public final class Events implements AutoCloseable {
                     TidemarkGrpc.getEventsMethod(),
                     wanted.setAfter(cursor).build(),
                     page -> page.getEventsCount() == 0,
-                    page -> heads.take(page.getHead())),
+                    page -> heads.take(page.getHead(), page.getSignedHead())),
             EventPage::getCursor);
   }
 

@@ -29,7 +29,7 @@ public final class Feed implements AutoCloseable {
                     TidemarkGrpc.getFeedMethod(),
                     wanted.setAfter(Wire.version(position)).build(),
                     page -> page.getTransactionsCount() == 0,
-                    page -> heads.take(page.getHead())),
+                    page -> heads.take(page.getHead(), page.getSignedHead())),
             page -> Wire.txId(page.getThrough()));
   }
 

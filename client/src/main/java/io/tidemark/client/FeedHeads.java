@@ -3,8 +3,8 @@ package io.tidemark.client;
 import java.time.Duration;
 
 /**
- * Keeps the heads that come with one stream's pages, and fetches signatures for them. A node sends
- * those with any message of the session, so a ping is enough. Belongs to the loop.
+ * Keeps the heads that come with one stream's pages, and fetches any signature that they lack. A
+ * node sends one with any message of the session, so a ping is enough. Belongs to the loop.
  */
 final class FeedHeads {
   /** A node of release 0.3.0 signs every 100 ms. */
@@ -22,8 +22,8 @@ final class FeedHeads {
   }
 
   /** The token is empty from a node of release 0.3.0, whose signed head must then do. */
-  void take(String token) {
-    exchange.receive(token);
+  void take(String token, String signedToken) {
+    exchange.receive(token, signedToken);
     if (!isPingDue && (token.isEmpty() || dispatcher.heads().awaitsSignature())) {
       isPingDue = true;
       dispatcher.later(SIGNING_TIME, this::ping);

@@ -133,9 +133,15 @@ final class HeadExchange {
     }
   }
 
-  /** Takes the head of a page that has come beside the session. */
-  void receive(String token) {
+  /** Takes the heads of a page that has come beside the session. Either may be empty. */
+  void receive(String token, String signedToken) {
     take(token, TxId.ZERO);
+    if (!signedToken.isEmpty()) {
+      CarriedHead signed = CarriedHead.parse(signedToken);
+      if (signed.head().epoch().equals(confirmedIn)) {
+        keeper.addSigned(signed, confirmed);
+      }
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.host.Environment;
+import io.tidemark.replica.message.HashInquiry;
 import io.tidemark.replica.status.ReplicaStatus;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -26,12 +27,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Judges the heads that clients name. One that is ahead of this node waits for the node to catch
  * up, and one that has left memory is compared with the log on disk, or with the hashes that it has
- * kept of trimmed entries. No head is passed unread.
+ * kept of trimmed entries. If it has none, its peers are asked. No head is passed unread.
  */
 public final class HeadChecks {
   static final int CAPACITY = 4096;
@@ -43,21 +45,25 @@ public final class HeadChecks {
     final Head head;
     final @Nullable Floor proved;
     final long deadlineNanos;
+    final boolean isForPeer;
     final CompletableFuture<HeadVerdict> result = new CompletableFuture<>();
     HashCheck onDisk = HashCheck.UNKNOWN;
     boolean isRead;
     boolean hasReadFailed;
+    @Nullable CompletableFuture<?> inquiry;
 
-    Check(Head head, @Nullable Floor proved, long deadlineNanos) {
+    Check(Head head, @Nullable Floor proved, long nowNanos, boolean isForPeer) {
       this.head = head;
       this.proved = proved;
-      this.deadlineNanos = deadlineNanos;
+      this.deadlineNanos = nowNanos + PATIENCE_NANOS;
+      this.isForPeer = isForPeer;
     }
   }
 
   private final Consensus consensus;
   private final Log log;
   private final Environment environment;
+  private final HashInquiries inquiries;
   private final Queue<Check> arrivals = new ConcurrentLinkedQueue<>();
   private final AtomicInteger size = new AtomicInteger();
   private final List<Check> waiting = new ArrayList<>();
@@ -72,10 +78,17 @@ public final class HeadChecks {
   private @Nullable Check reading;
   private long nextSweepNanos = Long.MIN_VALUE;
 
-  HeadChecks(Consensus consensus, Log log, Environment environment) {
+  HeadChecks(
+      String self, Consensus consensus, Log log, Environment environment, LongSupplier clock) {
     this.consensus = consensus;
     this.log = log;
     this.environment = environment;
+    inquiries =
+        new HashInquiries(
+            self,
+            consensus,
+            environment,
+            head -> submit(new Check(head, null, clock.getAsLong(), /* isForPeer= */ true)));
   }
 
   /**
@@ -84,15 +97,22 @@ public final class HeadChecks {
    * @param proved the floor that it sets, or null if it is only a client's claim
    */
   public CompletableFuture<HeadVerdict> submit(Head head, @Nullable Floor proved, long nowNanos) {
+    return submit(new Check(head, proved, nowNanos, /* isForPeer= */ false));
+  }
+
+  private CompletableFuture<HeadVerdict> submit(Check check) {
     if (size.incrementAndGet() > CAPACITY) {
       size.decrementAndGet();
       return CompletableFuture.failedFuture(
           TidemarkException.overloaded(
               "too many heads wait to be checked on this node", Duration.ofMillis(100)));
     }
-    var check = new Check(head, proved, nowNanos + PATIENCE_NANOS);
     arrivals.add(check);
     return check.result;
+  }
+
+  void receive(String from, HashInquiry message) {
+    inquiries.receive(from, message);
   }
 
   /** Gives consensus the proofs that have arrived. Call it before consensus advances. */
@@ -114,6 +134,7 @@ public final class HeadChecks {
     boolean sweeps = nowNanos >= nextSweepNanos;
     if (sweeps && !waiting.isEmpty()) {
       nextSweepNanos = nowNanos + SWEEP_NANOS;
+      inquiries.expire(nowNanos);
     }
     long applied = replicaStatus.committed().seqno();
     if (applied < lastAppliedSeqno) {
@@ -122,13 +143,14 @@ public final class HeadChecks {
     lastAppliedSeqno = applied;
     waiting.removeIf(
         check ->
-            (sweeps || check.head.id().seqno() <= applied) && tryAnswer(check, applied, nowNanos));
+            (sweeps || check.head.id().seqno() <= applied)
+                && tryAnswer(check, replicaStatus, nowNanos));
   }
 
-  private boolean tryAnswer(Check check, long appliedSeqno, long nowNanos) {
+  private boolean tryAnswer(Check check, ReplicaStatus replicaStatus, long nowNanos) {
     long seqno = check.head.id().seqno();
     HeadVerdict verdict = judge(check);
-    if (verdict.isHeld() && seqno > appliedSeqno) {
+    if (verdict.isHeld() && seqno > replicaStatus.committed().seqno()) {
       verdict = HeadVerdict.AHEAD; // A read would not include it yet.
     }
     boolean isOnDisk = verdict == HeadVerdict.TOO_OLD && !check.isRead;
@@ -142,6 +164,12 @@ public final class HeadChecks {
     if (check.equals(reading)) {
       reading = null;
     }
+    if (verdict == HeadVerdict.TOO_OLD
+        && check.isRead
+        && !check.isForPeer
+        && !inquiry(check, replicaStatus, nowNanos).isDone()) {
+      return false;
+    }
     if (verdict == HeadVerdict.CONTAINED) {
       remember(check.head);
     }
@@ -152,6 +180,22 @@ public final class HeadChecks {
       check.result.complete(verdict);
     }
     return true;
+  }
+
+  private CompletableFuture<?> inquiry(Check check, ReplicaStatus replicaStatus, long nowNanos) {
+    if (check.inquiry == null) {
+      check.inquiry =
+          inquiries
+              .ask(check.head, replicaStatus.committedHead(), nowNanos)
+              .thenAccept(
+                  found -> {
+                    if (found != HashCheck.UNKNOWN) {
+                      check.onDisk = found;
+                      show(check);
+                    }
+                  });
+    }
+    return check.inquiry;
   }
 
   private void remember(Head head) {

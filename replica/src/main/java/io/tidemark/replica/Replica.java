@@ -22,6 +22,7 @@ import io.tidemark.replica.flow.Lag;
 import io.tidemark.replica.host.Environment;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.lead.WritePath;
+import io.tidemark.replica.message.HashInquiry;
 import io.tidemark.replica.message.ReadIndex;
 import io.tidemark.replica.read.ReadIndexClient;
 import io.tidemark.replica.read.ReadIndexServer;
@@ -98,7 +99,7 @@ public final class Replica {
     writes = new WritePath(consensus, log, store, preparer, environment, settings.inFlightBytes());
     readIndexes = new ReadIndexClient(random.nextLong() >>> 2, this::sendLater);
     readIndexServer = new ReadIndexServer(consensus, this::sendLater);
-    headChecks = new HeadChecks(consensus, log, environment);
+    headChecks = new HeadChecks(settings.self().name(), consensus, log, environment, clock);
     reporter = new Reporter(consensus, store, applier, writes, environment);
     utilization = new Utilization(clock.getAsLong());
     wallLease = new WallLease(environment.wallClock(), settings.lease(), clock.getAsLong());
@@ -118,6 +119,10 @@ public final class Replica {
       case ReadIndex.Ask ask -> readIndexServer.add(from, ask);
       case ReadIndex.Vouch vouch -> readIndexes.answer(vouch);
     }
+  }
+
+  public void receive(String from, HashInquiry message) {
+    headChecks.receive(from, message);
   }
 
   /** Takes a proposal, this node's own or another's. */

@@ -9,6 +9,7 @@ import io.tidemark.log.LogReader;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.WitnessState;
 import io.tidemark.replica.message.Delegated;
+import io.tidemark.replica.message.HashInquiry;
 import io.tidemark.replica.message.ReadIndex;
 import io.tidemark.replica.message.Sequenced;
 import java.time.Duration;
@@ -29,6 +30,9 @@ public interface Environment {
 
   /** Delivers a question or its answer to a member, which may be this one, or drops it. */
   void send(String to, ReadIndex message);
+
+  /** Delivers a question or its answer to another member, or drops it. */
+  void send(String to, HashInquiry message);
 
   /**
    * Delivers answers to {@link io.tidemark.replica.propose.Proposer#receive} on a node, perhaps

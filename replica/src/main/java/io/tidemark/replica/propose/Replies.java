@@ -149,7 +149,10 @@ final class Replies {
 
     @Override
     public boolean tryAnswer(ReplicaStatus replicaStatus, long nowNanos) {
-      if (wait == Write.Wait.FINAL_AHEAD_OF_READS && leaderSaysCommitted()) {
+      // Until its own watermark is in the leader's term, this node could sign no head for the
+      // reply.
+      boolean canSign = replicaStatus.committed().term() >= contact.heard().term();
+      if (wait == Write.Wait.FINAL_AHEAD_OF_READS && canSign && leaderSaysCommitted()) {
         return settle(TxStatus.COMMITTED);
       }
       if (!replicaStatus.serving()) {

@@ -17,6 +17,7 @@ import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.host.Environment;
 import io.tidemark.replica.host.RepairObstacle;
 import io.tidemark.replica.message.Delegated;
+import io.tidemark.replica.message.HashInquiry;
 import io.tidemark.replica.message.ReadIndex;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.server.peer.ConsensusLanes;
@@ -74,6 +75,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
 
   private final ConsensusLanes lanes;
   private final Messages<Peer.ReadIndex> readIndexes;
+  private final Messages<Peer.HashInquiry> hashInquiries;
   private final ExecutorService logReads;
   private final ExecutorService reruns;
   private final ExecutorService readAheads;
@@ -119,6 +121,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
             Topic.READ_INDEX,
             Peer.ReadIndex.parser(),
             (from, message) -> deliver(from, ReadIndex.decode(message)));
+    hashInquiries =
+        peers.open(
+            Topic.HASHES,
+            Peer.HashInquiry.parser(),
+            (from, message) -> deliver(from, HashInquiry.decode(message)));
     lanes = peers.openConsensus(this::receive);
   }
 
@@ -139,6 +146,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     } else {
       readIndexes.send(to, message.encode());
     }
+  }
+
+  @Override
+  public void send(String to, HashInquiry message) {
+    hashInquiries.send(to, message.encode());
   }
 
   @Override
@@ -297,6 +309,10 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   private void deliver(String from, ReadIndex message) {
+    core.post(replica -> replica.receive(from, message));
+  }
+
+  private void deliver(String from, HashInquiry message) {
     core.post(replica -> replica.receive(from, message));
   }
 

@@ -28,7 +28,9 @@ public enum Topic {
   /** The newest address book that a node knows, as JSON, from every node to every other. */
   ADDRESSES(Lane.CONTROL),
   /** Signatures for the heads that a majority signs, from every node to every other. */
-  HEADS(Lane.CONTROL);
+  HEADS(Lane.CONTROL),
+  /** Questions about old heads for which the asker has no hash, and their answers. */
+  HASHES(Lane.CONTROL);
 
   private final Lane lane;
 

@@ -4,6 +4,7 @@ import io.tidemark.consensus.message.Message;
 import io.tidemark.log.LogEntry;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.lead.ProposalCodec;
+import io.tidemark.replica.message.HashInquiry;
 import io.tidemark.replica.message.ReadIndex;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.server.peer.MessageCodec;
@@ -99,6 +100,7 @@ final class Network {
   private final Profile profile;
   private final Map<Integer, Link> links = new HashMap<>();
   private Weather weather = Weather.CALM;
+  private Consumer<HashInquiry> onInquiry = _ -> {};
 
   Network(World world, Profile profile) {
     this.world = world;
@@ -165,6 +167,16 @@ final class Network {
 
   void send(Machine from, Machine to, ReadIndex message) {
     ReadIndex sent = ReadIndex.decode(message.encode());
+    carry(link(from, to), 0, () -> to.deliver(replica -> replica.receive(from.name(), sent)));
+  }
+
+  void watchInquiries(Consumer<HashInquiry> watcher) {
+    onInquiry = watcher;
+  }
+
+  void send(Machine from, Machine to, HashInquiry message) {
+    HashInquiry sent = HashInquiry.decode(message.encode());
+    onInquiry.accept(sent);
     carry(link(from, to), 0, () -> to.deliver(replica -> replica.receive(from.name(), sent)));
   }
 

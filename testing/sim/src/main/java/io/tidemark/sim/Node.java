@@ -15,6 +15,7 @@ import io.tidemark.replica.host.Environment;
 import io.tidemark.replica.host.RepairObstacle;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.message.Delegated;
+import io.tidemark.replica.message.HashInquiry;
 import io.tidemark.replica.message.ReadIndex;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.propose.Proposer;
@@ -370,6 +371,11 @@ final class Node implements Core {
 
     @Override
     public void send(String to, ReadIndex message) {
+      cluster.network().send(machine, cluster.machine(to), message);
+    }
+
+    @Override
+    public void send(String to, HashInquiry message) {
       cluster.network().send(machine, cluster.machine(to), message);
     }
 

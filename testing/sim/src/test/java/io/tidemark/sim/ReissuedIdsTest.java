@@ -4,9 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.HashCheck;
 import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
@@ -14,6 +16,8 @@ import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.Logbook;
 import io.tidemark.log.TermHistory;
+import io.tidemark.replica.message.HashInquiry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -84,26 +88,90 @@ class ReissuedIdsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A node that has skipped an entry with a copy of the state passes any head of it",
-      failsWith = "the other side's head")
   void andAlsoByANodeThatHasSinceBeenRebuilt() {
     Scenario s = withLogOf(3, 0);
     Machine leader = s.leader();
     Machine rebuilt = s.allBut(leader).getFirst();
     Head own = s.commitAndSign(leader);
-    while (leader.running().storage().log().base().seqno() <= own.id().seqno()) {
-      s.commit(leader);
-    }
-    rebuilt.wipe();
-    rebuilt.start();
-    s.headOf(rebuilt, s.commit(leader));
+    rebuildAfter(own, s, rebuilt);
 
-    var other = new Head(own.epoch(), own.id(), ~own.logHash(), own.termStart(), own.termHash());
-
-    assertThat(s.verdict(s.show(rebuilt, other, leader)))
+    assertThat(s.verdict(s.show(rebuilt, own, leader))).isEqualTo(HeadVerdict.CONTAINED);
+    assertThat(s.verdict(s.show(rebuilt, otherSideOf(own), leader)))
         .as("the other side's head")
         .isEqualTo(HeadVerdict.CONTRADICTED);
+
+    s.run(ofSeconds(1));
+    assertThat(s.cluster.machines())
+        .allMatch(machine -> s.stopOf(machine).kind() == Stop.Kind.FORKED);
+  }
+
+  @Test
+  void aRebuiltNodeThatNoPeerAnswersStillPassesATrueHead() {
+    Scenario s = withLogOf(3, 0);
+    Machine leader = s.leader();
+    Machine rebuilt = s.allBut(leader).getFirst();
+    Head own = s.commitAndSign(leader);
+    rebuildAfter(own, s, rebuilt);
+    s.isolate(rebuilt);
+
+    assertThat(s.verdict(s.show(rebuilt, own, leader))).isEqualTo(HeadVerdict.TOO_OLD);
+  }
+
+  @Test
+  void aPeerThatLacksTheAskersOwnHeadIsNotBelieved() {
+    Scenario s = withLogOf(3, 0);
+    Machine leader = s.leader();
+    Machine rebuilt = s.allBut(leader).getFirst();
+    Head own = s.commitAndSign(leader);
+    Head last = rebuildAfter(own, s, rebuilt);
+    var answers = new ArrayList<HashCheck>();
+    s.network.watchInquiries(
+        message -> {
+          if (message instanceof HashInquiry.Answer answer) {
+            answers.add(answer.found());
+          }
+        });
+
+    for (Head askers : List.of(last, otherSideOf(last))) {
+      var question = new HashInquiry.Question(otherSideOf(own), askers);
+      s.network.send(rebuilt, leader, question);
+      s.run(ofSeconds(1));
+    }
+
+    assertThat(answers).containsExactly(HashCheck.DIFFERS, HashCheck.UNKNOWN);
+  }
+
+  @Test
+  @KnownIssue(
+      value =
+          "Once every node has skipped an entry with a copy of the state, any head of it passes",
+      failsWith = "the other side's head")
+  void andAlsoOnceEveryNodeHasBeenRebuilt() {
+    Scenario s = withLogOf(3, 0);
+    Head own = s.commitAndSign(s.leader());
+    s.cluster.machines().forEach(machine -> rebuildAfter(own, s, machine));
+
+    assertThat(s.verdict(s.show(s.leader(), otherSideOf(own), s.leader())))
+        .as("the other side's head")
+        .isEqualTo(HeadVerdict.CONTRADICTED);
+  }
+
+  /** Empties a machine once all have trimmed the head's entry, and returns its new head. */
+  @CanIgnoreReturnValue
+  private static Head rebuildAfter(Head head, Scenario s, Machine machine) {
+    while (s.cluster.nodes().stream()
+        .anyMatch(node -> node.storage().log().base().seqno() <= head.id().seqno())) {
+      s.commit(s.leader());
+    }
+    machine.wipe();
+    machine.start();
+    s.await("it serves", () -> machine.running().replicaStatus().serving());
+    s.run(ofSeconds(4));
+    return s.headOf(machine, s.commit(s.leader()));
+  }
+
+  private static Head otherSideOf(Head own) {
+    return new Head(own.epoch(), own.id(), ~own.logHash(), own.termStart(), own.termHash());
   }
 
   /** Two runs of one seed are one cluster, which is resumed with all its memory and clocks. */

@@ -244,7 +244,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
     GrpcPump.start(
         callContext(),
         caller -> {
-          HeadHeaders heads = heads();
+          HeadHeaders heads = heads().signingPages();
           return heads.guard(operations.feed(caller, request), heads::stamp);
         },
         pages);
@@ -255,7 +255,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
     GrpcPump.start(
         callContext(),
         caller -> {
-          HeadHeaders heads = heads();
+          HeadHeaders heads = heads().signingPages();
           return heads.guard(operations.events(caller, request), heads::stamp);
         },
         pages);

@@ -29,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heads of one HTTPS request or gRPC call, which travel in two headers in both directions. A
@@ -45,6 +46,8 @@ public final class HeadHeaders {
   private final List<CarriedHead> shown;
   private final CompletableFuture<List<Finding>> findings;
   private volatile boolean saysLost;
+  private volatile boolean signsPages;
+  private volatile @Nullable Signed toldSigned;
 
   /** Begins to check what the call shows. Throws if a header holds something else. */
   public HeadHeaders(Heads heads, ServiceRequestContext context) {
@@ -68,6 +71,7 @@ public final class HeadHeaders {
       shown = List.of();
       findings = CompletableFuture.completedFuture(List.of());
     }
+    signsPages = shown.stream().anyMatch(CarriedHead::isSigned);
   }
 
   private List<Finding> requireReached(ShownHeads checker, List<Finding> found) {
@@ -94,13 +98,32 @@ public final class HeadHeaders {
             });
   }
 
-  /** Adds a head to a page that has just been made. */
+  /** Has the pages bring signed heads, as they do anyway for a caller that shows one. */
+  public HeadHeaders signingPages() {
+    signsPages = true;
+    return this;
+  }
+
+  /** Adds heads to a page that has just been made. */
   public FeedPage stamp(FeedPage page) {
-    return page.toBuilder().setHead(token()).build();
+    FeedPage.Builder stamped = page.toBuilder().setHead(token());
+    untoldSigned().ifPresent(stamped::setSignedHead);
+    return stamped.build();
   }
 
   public EventPage stamp(EventPage page) {
-    return page.toBuilder().setHead(token()).build();
+    EventPage.Builder stamped = page.toBuilder().setHead(token());
+    untoldSigned().ifPresent(stamped::setSignedHead);
+    return stamped.build();
+  }
+
+  private Optional<String> untoldSigned() {
+    Signed signed = signsPages ? given.signed() : null;
+    if (signed == null || signed.equals(toldSigned)) {
+      return Optional.empty();
+    }
+    toldSigned = signed;
+    return Optional.of(signed.token());
   }
 
   private String token() {

@@ -37,6 +37,9 @@ record EventLines(boolean numbersAsStrings) {
             .createObjectNode()
             .put("type", EventType.HEARTBEAT)
             .put("cursor", page.getCursor());
+    if (page.hasSignedHead()) {
+      line.put("signed_head", page.getSignedHead());
+    }
     return Responses.line(page.hasHead() ? line.put("head", page.getHead()) : line);
   }
 

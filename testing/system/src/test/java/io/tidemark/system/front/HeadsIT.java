@@ -34,6 +34,7 @@ import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Gatherers;
@@ -143,6 +144,51 @@ class HeadsIT {
         assertThat(client.heads().committed()).isGreaterThanOrEqualTo(id);
       }
       Await.until("a signed head", PATIENCE, () -> !client.heads().awaitsSignature());
+    }
+  }
+
+  @Test
+  void thePageThatShowsACommitBringsItsSignedHead() throws InterruptedException {
+    TidemarkClient client = rig.client(rig.follower());
+    client.get("notes", Bytes.utf8("heads"), View.LINEARIZABLE);
+    try (Feed feed = client.feed(txid(put()), List.of("notes"))) {
+      for (int i = 0; i < 20; i++) {
+        TxId id = txid(put());
+        while (feed.position().compareTo(id) < 0) {
+          feed.poll(PATIENCE);
+        }
+        Stream<CarriedHead> kept =
+            client
+                .heads()
+                .toString()
+                .lines()
+                .filter(line -> line.startsWith("head "))
+                .map(line -> CarriedHead.parse(line.substring("head ".length())));
+        assertThat(kept).anyMatch(head -> head.isSigned() && head.head().id().compareTo(id) >= 0);
+      }
+    }
+  }
+
+  @Test
+  void soDoesOneOverHttpsForACallerThatShowsASignedHead() {
+    for (String path : List.of("/v1/feed", "/v1/ledger/events")) {
+      String shown = header(node.send("GET", "/v1/head", "", BodyHandlers.ofString()), SIGNED);
+      try (Stream<String> lines =
+          node.send("GET", path, "", BodyHandlers.ofLines(), SIGNED, shown).body()) {
+        TxId id = txid(put());
+        CarriedHead signed = CarriedHead.parse(shown);
+        TxId shownThrough = TxId.ZERO;
+        for (Iterator<String> each = lines.iterator(); shownThrough.compareTo(id) < 0; ) {
+          String line = each.next();
+          var page = new Https.Answer(200, line);
+          shownThrough = CarriedHead.parse(page.text("head")).head().id();
+          if (line.contains("signed_head")) {
+            signed = CarriedHead.parse(page.text("signed_head"));
+          }
+        }
+        assertThat(signed.isSigned()).isTrue();
+        assertThat(signed.head().id()).isGreaterThanOrEqualTo(shownThrough);
+      }
     }
   }
 

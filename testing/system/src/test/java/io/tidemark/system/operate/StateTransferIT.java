@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.grpc.stub.MetadataUtils;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.CarriedHead;
+import io.tidemark.api.history.Head;
 import io.tidemark.cli.Main;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
@@ -20,6 +26,7 @@ import io.tidemark.lab.cluster.Ports;
 import io.tidemark.log.LogOptions;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.wire.v1.HeadRequest;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -50,6 +57,8 @@ class StateTransferIT {
     var smallLog = NodeConfig.Budget.DEFAULT.withLogDisk(16 << 20);
     try (var cluster = LocalCluster.options().voters(3).budget(smallLog).small().start();
         var client = connect(cluster.file())) {
+      client.write(Write.put("notes", Bytes.utf8("k"), Bytes.utf8("early")));
+      Head early = client.signedHeadAsync(Duration.ofMinutes(1)).join().head();
       var stop = new AtomicBoolean();
       var written = new AtomicLong();
       var writing =
@@ -71,6 +80,35 @@ class StateTransferIT {
       assertThat(compared.output()).contains("3 of 3", "agree");
       assertThat(Files.readString(cluster.process(lost).log()))
           .containsOnlyOnce("Installed the checkpoint");
+
+      // It has no hash of that entry, and asks its peers.
+      var altered = new Head(early.epoch(), early.id(), ~early.logHash());
+      Await.until(
+          "a false head to be refused",
+          Duration.ofMinutes(1),
+          () -> show(altered, cluster, lost) == Status.Code.DATA_LOSS);
+      Await.until(
+          "the true head to pass",
+          Duration.ofMinutes(1),
+          () -> show(early, cluster, lost) == Status.Code.OK);
+    }
+  }
+
+  private static Status.Code show(Head head, LocalCluster cluster, String node) {
+    var shown = new Metadata();
+    shown.put(
+        Metadata.Key.of("tidemark-head", Metadata.ASCII_STRING_MARSHALLER),
+        CarriedHead.unsigned(head).token());
+    try {
+      var _ =
+          cluster
+              .nodes()
+              .stub(node, Duration.ofMinutes(1))
+              .withInterceptors(MetadataUtils.newAttachHeadersInterceptor(shown))
+              .getHead(HeadRequest.getDefaultInstance());
+      return Status.Code.OK;
+    } catch (StatusRuntimeException e) {
+      return e.getStatus().getCode();
     }
   }
 
