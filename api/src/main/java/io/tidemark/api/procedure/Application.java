@@ -43,7 +43,8 @@ public interface Application {
   /**
    * Adds a row of one of the application's record tables to named totals, which wrap around at 64
    * bits. The store keeps each period's totals for good, so an audit need not read the rows that
-   * have left for the archive. A period has at most 10,000 names for each table.
+   * have left for the archive. A period has at most 10,000 names for each table, and a name at most
+   * 1,024 bytes of UTF-8.
    */
   default void total(Table table, Row row, ObjLongConsumer<String> totals) {}
 }

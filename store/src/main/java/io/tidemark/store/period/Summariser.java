@@ -1,8 +1,6 @@
 package io.tidemark.store.period;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
-import io.tidemark.api.Limits;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
@@ -11,7 +9,6 @@ import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -145,17 +142,12 @@ public final class Summariser {
         return new Step.Busy();
       }
       String digest = hash.finish();
-      Bytes value = summary(digest, tally.totals());
-      if (value.length() > Limits.VALUE_BYTES) {
-        value = summary(digest, Map.of());
-      }
+      Bytes value =
+          new Summary(period.number(), period.last(), digest, tally.rows(), tally.totals())
+              .encode();
       var put = new Mutation.Put(Summary.TABLE.name(), Period.key(period.number()), value);
       done = new Step.Done(new Operation.ServerWrite(List.of(put)));
       return done;
-    }
-
-    private Bytes summary(String digest, Map<String, Map<String, Long>> totals) {
-      return Json.write(new Summary(period.number(), period.last(), digest, tally.rows(), totals));
     }
 
     private Stretch stretchAfter(long seqno) {

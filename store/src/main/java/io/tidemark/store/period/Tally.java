@@ -1,5 +1,6 @@
 package io.tidemark.store.period;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
 import io.tidemark.api.procedure.Application;
@@ -43,13 +44,21 @@ final class Tally {
                   .findAny()
                   .orElseThrow();
         }
-        application.total(declared, row, (name, amount) -> sums.merge(name, amount, Long::sum));
-        Limits.require("the number of totals", sums.size(), MOST_NAMES);
+        application.total(declared, row, (name, amount) -> add(sums, name, amount));
       } catch (RuntimeException | LinkageError | StackOverflowError e) {
         LOG.warn("A period gets no totals for table {}: {}", table, e.toString());
         failed.add(table);
       }
     }
+  }
+
+  /** A name may be any text that a member has sent, or null. */
+  private static void add(Map<String, Long> sums, String name, long amount) {
+    if (!sums.containsKey(name)) {
+      Limits.require("a total's name", Bytes.utf8(name).length(), Limits.KEY_BYTES);
+      Limits.require("the number of totals", sums.size() + 1, MOST_NAMES);
+    }
+    sums.merge(name, amount, Long::sum);
   }
 
   private static Application lastToDeclare(String table, Catalog catalog) {

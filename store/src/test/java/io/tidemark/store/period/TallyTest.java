@@ -14,7 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.NullSource;
 
 class TallyTest {
   private static final Table PAID = Table.of("fees.paid", Table.Layout.RECORD);
@@ -43,5 +47,34 @@ class TallyTest {
         catalog.build());
 
     assertThat(tally.totals()).isEqualTo(Map.of(PAID.name(), Map.of("EUR", 100L)));
+  }
+
+  private record ByName(
+      String name, List<Table> tables, List<Procedure<?>> procedures, @Nullable String category)
+      implements Application {
+    @Override
+    public void total(Table table, Row row, ObjLongConsumer<String> totals) {
+      totals.accept(table.equals(PAID) ? category : "all", 1);
+    }
+  }
+
+  static List<String> unusableNames() {
+    return List.of("x".repeat(1025), "\uD83D");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @NullSource
+  @MethodSource("unusableNames")
+  void anUnusableNameCostsOnlyItsTablesTotals(@Nullable String name) {
+    Table other = Table.of("fees.waived", Table.Layout.RECORD);
+    Catalog catalog =
+        Catalog.of(List.of(new ByName("fees", List.of(PAID, other), List.of(), name)));
+    var row = new Row(Bytes.utf8("north/"), Bytes.EMPTY, new TxId(1, 5));
+    var tally = new Tally();
+
+    tally.add(PAID.name(), row, catalog);
+    tally.add(other.name(), row, catalog);
+
+    assertThat(tally.totals()).isEqualTo(Map.of(other.name(), Map.of("all", 1L)));
   }
 }
