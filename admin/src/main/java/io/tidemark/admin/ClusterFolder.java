@@ -14,6 +14,7 @@ import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.Pem;
+import io.tidemark.server.provenance.SignatureRecord;
 import io.tidemark.server.provenance.Signers;
 import java.io.File;
 import java.io.IOException;
@@ -126,6 +127,7 @@ public final class ClusterFolder {
     }
     ForkNote.copy(root, folder);
     Signers.handOn(caFile(), renewed.caFile());
+    SignatureRecord.beside(renewed.caFile()).noteRevoked(revokedSignersBeside(caFile()));
     return renewed;
   }
 
@@ -166,6 +168,7 @@ public final class ClusterFolder {
       }
     }
     ForkNote.copy(root, folder);
+    SignatureRecord.beside(copy.resolve("ca.pem")).noteRevoked(revokedSignersBeside(caFile()));
     return open(folder);
   }
 
@@ -304,6 +307,21 @@ public final class ClusterFolder {
     var keys = new TreeSet<>(notedIn(folder));
     revokedCopies(folder).forEach(copy -> keys.add(copy.serial()));
     return keys;
+  }
+
+  /**
+   * What is revoked in the cluster's folder that holds this authority, which release 0.3.0 did not
+   * add to the {@link SignatureRecord}. It is empty after a restore: the parent's nodes are then
+   * listed too, and what they signed is sound.
+   */
+  public static Set<String> revokedSignersBeside(Path caFile) throws IOException {
+    Path certs = caFile.toAbsolutePath().normalize().resolveSibling("");
+    Path folder = certs.resolveSibling("");
+    boolean listsAny =
+        certs.endsWith(CERTS)
+            && Files.exists(certs.resolve(REVOKED))
+            && Files.exists(folder.resolve(Inventory.NAME));
+    return listsAny && Inventory.read(folder).incarnation() == 0 ? revokedIn(folder) : Set.of();
   }
 
   private static List<Identity> revokedCopies(Path folder) throws IOException {

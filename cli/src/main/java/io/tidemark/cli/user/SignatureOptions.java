@@ -1,5 +1,6 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.admin.ClusterFolder;
 import io.tidemark.server.provenance.Signers;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,7 +33,10 @@ public final class SignatureOptions {
   /** Those of {@code --authority}, or else of the authority that the verb knows anyway. */
   public Signers signers(Optional<Path> usualCaFile) throws IOException {
     Path caFile = authority != null ? authority : usualCaFile.orElse(null);
-    return (caFile == null ? Signers.UNKNOWN : Signers.beside(caFile))
-        .takingUnsigned(takesUnsigned);
+    Signers known =
+        caFile == null
+            ? Signers.UNKNOWN
+            : Signers.beside(caFile).knowingRevoked(ClusterFolder.revokedSignersBeside(caFile));
+    return known.takingUnsigned(takesUnsigned);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.server.provenance;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
@@ -122,7 +123,8 @@ public final class Signers {
 
   /** The same, with the keys of revocations that the notes may be too old to have. */
   public Signers knowingRevoked(Set<String> keys) {
-    return new Signers(caFile, cluster, authorities, since, takesUnsigned, keys);
+    return new Signers(
+        caFile, cluster, authorities, since, takesUnsigned, Sets.union(alsoRevoked, keys));
   }
 
   /** These, if they are that cluster's. Another cluster's folder says nothing about a file. */

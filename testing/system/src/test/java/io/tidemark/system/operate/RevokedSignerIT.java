@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node has signed files that the folder never saw, and is then revoked. */
 class RevokedSignerIT {
@@ -39,6 +41,9 @@ class RevokedSignerIT {
           "SUCCEEDED");
       // Release 0.3.0 listed a revocation in the folder, and had no such file.
       Files.delete(folder.resolve("c/certs/signatures"));
+      shell.ok("sh -c 'mkdir untold && tar -C c -c certs cluster.json | tar -C untold -x'");
+      shell.ok("tidemark init --dir heir --from c --no-archive");
+      shell.ok("tidemark init --dir renewed --from c --no-archive --new-authority");
       shell.eventually(
           "sh -c 'tidemark status --dir c; cat c/certs/signatures'", "revoked " + serial);
     }
@@ -51,6 +56,13 @@ class RevokedSignerIT {
     assertThat(shell.run("tidemark export --check --authority c/certs/ca.pem extract").output())
         .contains("signer is revoked")
         .doesNotContain("damaged");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"untold", "heir", "renewed"})
+  void soItDoesBeforeAnyStatusAndInTheFoldersThatAreMadeThen(String cluster) throws IOException {
+    String check = "tidemark backup --check --authority %s/certs/ca.pem saved".formatted(cluster);
+    assertThat(shell.run(check).output()).contains("was revoked before");
   }
 
   @Test
