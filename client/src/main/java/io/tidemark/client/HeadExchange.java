@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -198,6 +199,14 @@ final class HeadExchange {
       return;
     }
     Epoch epoch = Epoch.parse(answer.getEpoch());
+    if (history == null) {
+      // The node was still empty when it greeted. It has refused no head, so it descends from each.
+      ancestors =
+          Stream.concat(ancestors.stream(), shown.stream().map(one -> one.head().epoch().history()))
+              .filter(other -> !other.equals(epoch.history()))
+              .distinct()
+              .toList();
+    }
     confirmed = shown;
     confirmedIn = epoch;
     keeper.drop(among(answer.getRevokedList()));

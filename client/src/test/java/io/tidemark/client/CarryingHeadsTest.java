@@ -29,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CarryingHeadsTest extends ClientFixture {
   private static final Epoch REHEARSAL = epoch(2);
@@ -180,6 +182,20 @@ class CarryingHeadsTest extends ClientFixture {
     commit(n2, "95.22", head(second, "95.22"));
     assertThat(breaks)
         .endsWith(new HistoryBreak(REHEARSAL, second, Optional.of(TxId.parse("90.25"))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatWasStillEmptyWhenItGreetedNamesOnlyWhatTheRestoreGaveUp(boolean isGivenUp)
+      throws Exception {
+    client = builder(identity).node(n1.name, n1.url()).heads(KEPT).onBreak(breaks::add).build();
+    Epoch restored = epoch(3);
+
+    pass(n1, restored, isGivenUp ? new Integer[] {0} : new Integer[0]);
+    commit(n1, "90.25", head(restored, "90.25"));
+
+    Optional<TxId> lost = isGivenUp ? Optional.of(PAID) : Optional.empty();
+    assertThat(breaks).containsExactly(new HistoryBreak(PRODUCTION, restored, lost));
   }
 
   @Test
