@@ -15,6 +15,8 @@ Kind: loss. State: partly fixed.
 
 [A second successor](second-successor-asks-nobody.md) has a page of its own.
 
-**Open.** Nothing has been tried for this one.
+**Every machine replaced.** If all former machines ran again, they agreed with each other, and so passed for the old cluster. `replace` and `member remove` revoke the former machine's certificate. So an answer no longer counts if the parent's archive revokes the certificate that it came with, unless only a restore did that. The test is `ArchiveAccessTest.norIfEveryMachineWasReplaced`.
 
-- If all machines were replaced, and all run again, they agree with each other (`ArchiveAccessTest.norIfEveryMachineWasReplaced`). Their answers could be checked against the archive's revocations.
+**A failed try** compared the machines with the archive's last list of members. A head's position has room for that list, but the archive stores it empty, so every take-over was refused.
+
+**What is left.** The archive may have none of those revocations, because it was down at each replacement and ever since, or because the members were changed through the API and nobody revoked the certificates. If no machine that answers knows of a replacement either, the former machines still pass (`ArchiveAccessTest.norIfTheArchiveHasMissedThat`, which is expected to fail). With such an archive, all that the successor can see is the same as for a cluster that was never changed.

@@ -4,14 +4,18 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.identity.Identity;
+import io.tidemark.server.peer.Peers.Greeted;
 import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +37,7 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
 
   /** Greets the node at an address. The future has its answer, or fails within seconds. */
   interface Greeter {
-    CompletableFuture<Greeting> greet(Address address, boolean dismisses);
+    CompletableFuture<Greeted> greet(Address address, boolean dismisses);
   }
 
   /** Throws unless none of them can run. This is for a restore, which has no node to ask them. */
@@ -91,7 +95,7 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
   List<Address> requireAllAnswer(Succession succession, long firstTerm, Greeter greeter)
       throws IOException {
     succession.requireMayTakeOver(firstTerm);
-    Set<Greeting> answers = ConcurrentHashMap.newKeySet();
+    Map<Identity, Greeting> answers = new ConcurrentHashMap<>();
     List<Address> running = thatCanRun(succession);
     List<Address> silent = running;
     for (int calls = 0; calls < MOST_CALLS; calls++) {
@@ -100,25 +104,43 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
               silent,
               greeter,
               false,
-              answer -> {
-                answers.add(answer);
-                return canStop(answer);
+              found -> {
+                answers.put(found.node(), found.answer());
+                return canStop(found.answer());
               });
     }
     if (!silent.isEmpty()) {
       throw refusal("the old nodes at %s do not confirm that they will stop".formatted(silent));
     }
-    if (answers.stream().map(Greeting::getMachines).distinct().count() > 1) {
+    if (answers.values().stream().map(Greeting::getMachines).distinct().count() > 1) {
       throw refusal("the old nodes do not agree on their machines, so some may have been replaced");
     }
-    if (!succession.isRecorded(firstTerm) && answers.stream().anyMatch(Greeting::getStopped)) {
+    if (!succession.isRecorded(firstTerm)
+        && answers.values().stream().anyMatch(Greeting::getStopped)) {
       throw refusal("the old nodes were stopped by another successor, whose nodes may still run");
     }
     if (!running.isEmpty() && !succession.isKnownToBeReal(parent.incarnation())) {
       throw refusal(
           "the old nodes may be those of a rehearsal, and those that it was made from may still run");
     }
+    requireNoneReplaced(answers.keySet(), succession.lastPartOf(parent.incarnation()));
     return running;
+  }
+
+  /** A machine that was replaced or removed may not know it, but its certificate is revoked. */
+  private static void requireNoneReplaced(Set<Identity> nodes, Archive parents) throws IOException {
+    List<String> gone = new ArrayList<>();
+    for (Identity node : nodes) {
+      String name = node.principal().name();
+      if (parents.distrusts(node.serial()) || parents.distrusts(Revocations.NAME_PREFIX + name)) {
+        gone.add(name);
+      }
+    }
+    if (!gone.isEmpty()) {
+      throw refusal(
+          "the machines that answer as %s are revoked, so other old nodes may have replaced them"
+              .formatted(gone.stream().sorted().toList()));
+    }
   }
 
   /** Tells these nodes to stop, and waits until each has noted that on its disk. */
@@ -132,7 +154,12 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
                 .formatted(running));
       }
       Uninterruptibles.sleepUninterruptibly(polls == 0 ? Duration.ZERO : POLL);
-      running = without(running, greeter, true, answer -> canStop(answer) && answer.getStopped());
+      running =
+          without(
+              running,
+              greeter,
+              true,
+              found -> canStop(found.answer()) && found.answer().getStopped());
     }
   }
 
@@ -162,7 +189,7 @@ public record OldNodes(ParentCluster parent, List<NodeConfig.Member> successors)
 
   /** Greets all at once, and leaves out those that answer as wanted. */
   private static List<Address> without(
-      List<Address> nodes, Greeter greeter, boolean dismisses, Predicate<Greeting> wanted) {
+      List<Address> nodes, Greeter greeter, boolean dismisses, Predicate<Greeted> wanted) {
     var answers = nodes.stream().map(node -> greeter.greet(node, dismisses)).toList();
     List<Address> rest = new ArrayList<>();
     for (int i = 0; i < nodes.size(); i++) {

@@ -43,10 +43,10 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
   static final class RefusedException extends IOException {
     private static final long serialVersionUID = 1;
 
-    final String peer;
+    final transient Identity peer;
     final transient Greeting greeting;
 
-    private RefusedException(String peer, Greeting greeting, IOException reason) {
+    private RefusedException(Identity peer, Greeting greeting, IOException reason) {
       super(reason.getMessage(), reason);
       this.peer = peer;
       this.greeting = greeting;
@@ -197,7 +197,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
                 .setRefusal(String.valueOf(e.getMessage()))
                 .build());
       }
-      throw new RefusedException(peer, theirs, e);
+      throw new RefusedException(identity, theirs, e);
     }
   }
 

@@ -44,6 +44,9 @@ import org.slf4j.LoggerFactory;
  * block.
  */
 public final class Peers implements AutoCloseable {
+  /** Who was found at an address, by its certificate, and what it answered. */
+  public record Greeted(Identity node, Greeting answer) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final int MAX_HANDSHAKES = 512;
 
@@ -175,7 +178,7 @@ public final class Peers implements AutoCloseable {
    *
    * @param dismisses whether to say that this cluster has replaced the earlier ones
    */
-  public CompletableFuture<Greeting> greet(Address address, boolean dismisses) {
+  public CompletableFuture<Greeted> greet(Address address, boolean dismisses) {
     var request =
         authenticator.greeting(Lane.CONTROL.name(), 0).toBuilder()
             .setRefusal("it has only come to greet")
@@ -191,7 +194,7 @@ public final class Peers implements AutoCloseable {
             (_, failure) -> {
               if (failure != null
                   && failure.getCause() instanceof Handshake.RefusedException refusal) {
-                return refusal.greeting;
+                return new Greeted(refusal.peer, refusal.greeting);
               }
               throw new CompletionException(failure);
             });
@@ -324,7 +327,9 @@ public final class Peers implements AutoCloseable {
 
   private void refused(String from, Throwable failure) {
     Link link =
-        failure instanceof Handshake.RefusedException refusal ? links.get(refusal.peer) : null;
+        failure instanceof Handshake.RefusedException refusal
+            ? links.get(refusal.peer.principal().name())
+            : null;
     if (link != null) {
       link.refused(from, String.valueOf(failure.getMessage()));
     } else if (System.nanoTime() - refusalLoggedNanos >= REFUSAL_LOG_GAP_NANOS) {

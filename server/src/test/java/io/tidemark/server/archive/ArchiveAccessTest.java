@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
@@ -22,17 +23,22 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.identity.CertificateAuthority;
+import io.tidemark.server.identity.Identity;
+import io.tidemark.server.peer.Peers.Greeted;
+import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -416,8 +422,11 @@ class ArchiveAccessTest {
     found();
     ArchiveWatch watch = watch(archive);
 
-    oldNodes("a:1")
-        .stop(List.of(Address.parse("a:1")), (_, dismisses) -> greet(watch, 1, dismisses));
+    var greetings = new AtomicInteger();
+    OldNodes.Greeter slowToNote =
+        (_, dismisses) -> greet(watch, 1, dismisses && greetings.incrementAndGet() > 1);
+
+    oldNodes("a:1").stop(List.of(Address.parse("a:1")), slowToNote);
 
     assertThat(watch(archive).evidence().state()).isEqualTo(State.TAKEN_OVER);
   }
@@ -428,8 +437,7 @@ class ArchiveAccessTest {
     ArchiveWatch watch = watch(archive);
     Succession succession = Succession.of(successors);
     OldNodes.Greeter grown = (_, dismisses) -> greet(watch, 3, dismisses);
-    OldNodes.Greeter ofAnEarlierRelease =
-        (_, _) -> CompletableFuture.completedFuture(Greeting.getDefaultInstance());
+    OldNodes.Greeter ofAnEarlierRelease = (_, _) -> answerOf("a", Greeting.getDefaultInstance());
 
     for (OldNodes.Greeter network : List.of(grown, ofAnEarlierRelease)) {
       assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(succession, RESTORED_AT, network))
@@ -453,19 +461,32 @@ class ArchiveAccessTest {
     assertThat(refusalBeside("replaced:1", "aware:1")).hasMessageContaining("do not agree");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"serial-of-replaced-2", "name/replaced-2"})
+  void norIfEveryMachineWasReplaced(String revoked) throws IOException {
+    archive.putRevocation(Bytes.utf8("serial-of-replaced-1"), Hindsight.BY_RESTORE);
+    assertThat(refusalBeside("replaced:1", "replaced:2")).isNull();
+
+    archive.putRevocation(Bytes.utf8(revoked), Bytes.utf8("admin"));
+
+    assertThat(refusalBeside("replaced:1", "replaced:2"))
+        .as("the refusal")
+        .hasMessageContaining("[replaced-2] are revoked");
+  }
+
   @Test
   @KnownIssue(
-      value =
-          "a take-over takes replaced machines for the old cluster, if all were replaced and run again",
+      value = "replaced machines pass for the old cluster, if the archive lacks their revocations",
       failsWith = "the refusal")
-  void norIfEveryMachineWasReplaced() {
+  void norIfTheArchiveHasMissedThat() {
     assertThat(refusalBeside("replaced:1", "replaced:2")).as("the refusal").isNotNull();
   }
 
   private Throwable refusalBeside(String... peers) {
     OldNodes.Greeter network =
         (address, _) ->
-            CompletableFuture.completedFuture(
+            answerOf(
+                address.host() + "-" + address.port(),
                 Greeting.newBuilder()
                     .setStopped(false)
                     .setMembers(2)
@@ -496,14 +517,20 @@ class ArchiveAccessTest {
   }
 
   /** An old node answers at once, and looks at its archive afterwards. */
-  private static CompletableFuture<Greeting> greet(
+  private static CompletableFuture<Greeted> greet(
       ArchiveWatch node, int members, boolean dismisses) {
     if (dismisses) {
       node.dismiss("taken over");
     }
     var answer = Greeting.newBuilder().setStopped(node.hasNotedStop()).setMembers(members);
     assertThatCode(() -> node.look(FOUNDED, TxId.ZERO)).doesNotThrowAnyException();
-    return CompletableFuture.completedFuture(answer.build());
+    return answerOf("a", answer.build());
+  }
+
+  static CompletableFuture<Greeted> answerOf(String name, Greeting answer) {
+    var node =
+        new Identity("c", new Principal(name, Role.NODE), "serial-of-" + name, Instant.MAX, 0);
+    return CompletableFuture.completedFuture(new Greeted(node, answer));
   }
 
   @Test

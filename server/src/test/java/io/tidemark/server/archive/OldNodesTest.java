@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
-import io.tidemark.log.Membership;
 import io.tidemark.server.config.Address;
+import io.tidemark.server.peer.Peers.Greeted;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
@@ -44,11 +44,11 @@ class OldNodesTest {
   @TempDir Path scratch;
 
   @BeforeEach
-  void archiveTheParentsMembers() throws IOException {
+  void beginTheParentsArchive() throws IOException {
     var cluster =
         new ArchivedCluster(
             open(OLD, 0), new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
-    cluster.commitProtocol(Membership.NEWEST_PROTOCOL);
+    cluster.commit();
     cluster.settle();
   }
 
@@ -162,12 +162,13 @@ class OldNodesTest {
     }
   }
 
-  private CompletableFuture<Greeting> greet(Address address, boolean dismisses) {
+  private CompletableFuture<Greeted> greet(Address address, boolean dismisses) {
     whileAsked.run();
     if (dismisses) {
       stopped.add(address);
     }
-    return CompletableFuture.completedFuture(
+    return ArchiveAccessTest.answerOf(
+        address.host(),
         Greeting.newBuilder()
             .setIncarnation(parent)
             .setStopped(stopped.contains(address))

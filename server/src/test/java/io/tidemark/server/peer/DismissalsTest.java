@@ -79,7 +79,7 @@ class DismissalsTest {
             pace.tryAcquire()
                 && successor
                     .greet(oldAddress, true)
-                    .handle((answer, _) -> answer != null && answer.getStopped())
+                    .handle((found, _) -> found != null && found.answer().getStopped())
                     .join());
     assertThat(heard).singleElement().asString().contains("taken over by incarnation 7");
   }
