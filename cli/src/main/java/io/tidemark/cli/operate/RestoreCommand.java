@@ -14,6 +14,7 @@ import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
+import io.tidemark.server.archive.Heir;
 import io.tidemark.server.archive.ParentCluster;
 import io.tidemark.server.archive.SeenArchive;
 import io.tidemark.server.audit.ActsFile;
@@ -260,6 +261,10 @@ public final class RestoreCommand implements Callable<Integer> {
     try (var _ = source.store();
         var helpers = Executors.newCachedThreadPool()) {
       ArchiveRestore restore = plan(source.checkedBy(signers(config)));
+      if (to == null) {
+        PrintWriter err = requireNonNull(spec).commandLine().getErr();
+        succession.compareEnds(restore, Heir.of(config, own), url, incarnation, err);
+      }
       if (retiresDamaged) {
         restore.goWithoutLostRecord();
       }

@@ -1,7 +1,10 @@
 package io.tidemark.cli.operate;
 
+import com.google.common.collect.Sets;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
 import io.tidemark.server.archive.Archive;
+import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.Heir;
 import io.tidemark.server.archive.OldNodes;
 import io.tidemark.server.archive.ParentCluster;
@@ -14,6 +17,7 @@ import io.tidemark.server.provenance.Signers;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.server.transfer.Restoration.Hindsight;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -104,6 +108,31 @@ final class RestoreSuccession {
       known = known.plus(heir.visit(place, archive -> read(archive, configFile, config, signers)));
     }
     return known;
+  }
+
+  /**
+   * Refuses to take over from the end of a copy, if the old cluster's own archive goes further. A
+   * rehearsal is only warned, since a copy always lags while that cluster runs.
+   */
+  void compareEnds(
+      ArchiveRestore restore, Heir heir, URI source, @Nullable Long incarnation, PrintWriter err)
+      throws IOException {
+    for (URI place : Sets.difference(parents, Set.of(source))) {
+      try {
+        TxId further = heir.visit(place, archive -> ArchiveRestore.endIn(archive, incarnation));
+        if (further.compareTo(restore.end()) > 0) {
+          throw new IOException(
+              ("the old cluster's archive %s reaches %s, and this one ends at %s. Restore from"
+                      + " there. To do without the rest, restore to %3$s")
+                  .formatted(place, further, restore.end()));
+        }
+      } catch (IOException e) {
+        if (takesOver) {
+          throw e;
+        }
+        err.println("Warning: " + e.getMessage());
+      }
+    }
   }
 
   private void findParent(Heir heir, URI lastKnown, boolean isNeeded) throws IOException {

@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the state at an ID or a time: the newest copy before it, and then the log. */
 public final class ArchiveRestore {
@@ -228,6 +230,21 @@ public final class ArchiveRestore {
                   + " end, or is an old copy. To do without the rest, restore to %2$s")
               .formatted(reached, end));
     }
+  }
+
+  /**
+   * The last ID that a place has of an incarnation, after any recoveries, or {@link TxId#ZERO}.
+   *
+   * @param incarnation null for the latest that has any log there
+   */
+  public static TxId endIn(Archive place, @Nullable Long incarnation) throws IOException {
+    Succession succession = Succession.of(place);
+    TxId end = TxId.ZERO;
+    for (long each : incarnation == null ? place.incarnations() : List.of(incarnation)) {
+      Optional<LogChunk> last = succession.lastPartOf(each).lastReadableChunk();
+      end = Comparators.max(end, last.map(LogChunk::end).orElse(TxId.ZERO));
+    }
+    return end;
   }
 
   /** The last ID that it may restore. */
