@@ -16,6 +16,11 @@ The fear was that every older receipt, of any application, would search up to fi
 
 **Not taken.** Reading the rows themselves from the log. The search is needed anyway once the log is trimmed, and two sources could number a receipt's pages differently.
 
-**Cost.** In a cluster with such a table, a receipt from before that table's last declaration reads one entry of the log or the archive. If neither has it, it searches, and needs `under` above five million rows. An independent tester (a model) showed that for an ordinary payment, and it is a known issue. No cure was tried.
+**What that fix broke.** If neither the log nor an archive had the entry, the search ran, and was refused above five million rows. An independent tester (a model) showed that for an ordinary payment.
+`PutRowSearches` now remembers how far a search has come. The answer is `UNAVAILABLE`, which clients retry, and each try reads five million more rows.
 
-**Test.** `ApplicationUpgradeIT.aRowThatWasPutBeforeItsTableBecameARecordIsRestated` and `andAlsoIfItsTransactionAppendedAnother`, which was a known issue, and `CommittedRowsTest`.
+**Weighed and not built.** A search without a bound, which would hold a snapshot long after its caller had gone. And a filter of the transactions that wrote each table: it would be faster, but its memory grows with the table.
+
+**Cost.** In a cluster with such a table, a receipt from before that table's last declaration reads one entry of the log or the archive. If neither has it, it reads the table's old rows, unless `under` narrows that.
+
+**Test.** `ApplicationUpgradeIT.aRowThatWasPutBeforeItsTableBecameARecordIsRestated` and `andAlsoIfItsTransactionAppendedAnother`, which was a known issue, `CommittedRowsTest` and `PutRowSearchesTest`.

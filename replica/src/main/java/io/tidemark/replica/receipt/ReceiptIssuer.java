@@ -48,10 +48,12 @@ import java.util.function.Predicate;
  */
 public final class ReceiptIssuer {
   private static final int PAGE_HAND_OVERS = 256;
+  private static final int SEARCHED_ROWS_AT_ONCE = 5_000_000;
 
   private final ReceiptKeeper keeper;
   private final ReadSources sources;
   private final Engine engine;
+  private final PutRowSearches searches = new PutRowSearches(SEARCHED_ROWS_AT_ONCE);
 
   /** A head that a majority of these signers has signed, and a tree that reaches it. */
   public record Basis(TreeView tree, StoredSigners signers, SharedHead head) {}
@@ -120,7 +122,7 @@ public final class ReceiptIssuer {
     try (ReadRights rights = ReadRights.toCommitted(caller, sources)) {
       Bytes under = Wire.bytes(request.getUnder());
       List<Appended> rows =
-          new TransactionRows(id, source, rights.catalog(), rights.committed())
+          new TransactionRows(id, source, rights.catalog(), rights.committed(), searches)
               .find(isOlderThanTree, under);
       Predicate<Appended> mayRead = row -> mayRead(rights, row);
       if (rows.stream().noneMatch(mayRead)) {

@@ -24,9 +24,7 @@ import java.util.List;
  * that it put while their table had the layout {@code APPEND}. Such a row never retires. Its key
  * has no ID, so only a search finds it.
  */
-record TransactionRows(TxId id, CommittedRows source, Catalogs catalog, Snapshot state) {
-  private static final int MOST_SEARCHED_ROWS = 5_000_000;
-
+record TransactionRows(TxId id, CommittedRows source, Catalogs catalog, Snapshot state, PutRowSearches searches) {
   /** A search reads only the keys that start with {@code under}. */
   List<Appended> find(boolean isOlderThanTree, Bytes under) {
     List<Appended> rows = new ArrayList<>();
@@ -43,7 +41,7 @@ record TransactionRows(TxId id, CommittedRows source, Catalogs catalog, Snapshot
     boolean mayBeOfFirstRelease = isOlderThanTree && rows.isEmpty();
     for (Table table : catalog.tables()) {
       if (table.layout() == Table.Layout.RECORD && (mayBeOfFirstRelease || mayHavePutIn(table))) {
-        search(table, under, rows);
+        rows.addAll(searches.find(id, frozen(table), under, state).orElseThrow(() -> unfinished(mayBeOfFirstRelease)));
       }
     }
     if (rows.isEmpty() && givenUp != null) {
@@ -61,19 +59,14 @@ record TransactionRows(TxId id, CommittedRows source, Catalogs catalog, Snapshot
         && source.mayHaveWritten(id, frozen(table));
   }
 
-  private void search(Table table, Bytes under, List<Appended> rows) {
-    try (Cursor put = state.cursor(Span.of(frozen(table), KeyRange.prefix(under)), Order.FORWARD)) {
-      for (int read = 0; put.next(); read++) {
-        if (read == MOST_SEARCHED_ROWS) {
-          throw TidemarkException.badRequest(
-              id
-                  + " may be among the many rows that were put before their table became a record; say in 'under' how its key starts, as with PAYER/PAYEE/");
-        }
-        if (put.value().version().equals(id)) {
-          rows.add(new Appended(put.key(), put.value()));
-        }
-      }
-    }
+  /** The rows of release 0.1.0 may be a whole ledger's, so nobody is told to search them all. */
+  private TidemarkException unfinished(boolean mayBeOfFirstRelease) {
+    String message =
+        id + " may be among the many rows that were put before their table became a record; ";
+    String remedy = "say in 'under' how its key starts, as with PAYER/PAYEE/";
+    return mayBeOfFirstRelease
+        ? TidemarkException.badRequest(message + remedy)
+        : TidemarkException.unavailable(message + "try again, and the search goes on, or " + remedy);
   }
 
   private static Space frozen(Table table) {
