@@ -1246,8 +1246,8 @@ components:
       in: header
       description: >-
         The request ID, without quotes. Sent twice under one ID, a write takes effect once.
-        Use only ASCII, since a generated client may send any other letter as a question mark, and so under another ID.
-      schema: {type: string, minLength: 1, maxLength: 128, pattern: "^[ -~]+$"}
+        Use only ASCII and no question mark. A generated client may send one for any other letter, so HTTP/1.1 refuses it.
+      schema: {type: string, minLength: 1, maxLength: 128, pattern: "^[ ->@-~]+$"}
     FirstAttempt:
       name: Tidemark-First-Attempt-Ms
       in: header

@@ -1,6 +1,6 @@
 # A generated client paid under another request ID than it was given
 
-Kind: wrong answer. State: partly fixed.
+Kind: wrong answer. State: fixed.
 
 ## Who found it
 
@@ -16,8 +16,21 @@ The JDK's client sends each such letter of a header as `?` over HTTP/1.1. The Op
 
 ## The fix
 
-The description's `pattern` now allows only printable ASCII, and it and the manual say why. A generator that ignores patterns still sends the question mark. Refusing `?` would cure that, but would refuse the resend of every request that already ran under such an ID.
+Over HTTP/1.1, a question mark in an `Idempotency-Key` is refused. That holds for a resend too, because a duplicate of `M?ller-17` may be Möller's payment. The error names the look-up that settles an earlier attempt.
+HTTP/2, gRPC and URLs still take a question mark. Over HTTP/2 the JDK sends Latin-1, which was refused already.
 
-## The test
+A payment that release 0.3.0 ran as `M?ller-17` could still be called absent or cancelled as `Müller-17`, or run again. So that spelling joins those which `RequestSpelling` looks for before it calls an ID new.
 
-`GeneratedClientIT.aRequestIdThatItsHttpClientCannotSendIsRefusedOrFound` is expected to fail.
+## What was tried and weighed
+
+A first fix only narrowed the description's `pattern`, which generators ignore. Refusing was then rejected, since it refuses the resend of a request that has run. But a look-up or a cancellation settles such a request, and the wrong answer had no remedy.
+
+Carrying the ID in the query, which generators encode properly, would not help the clients that have been generated already.
+
+## The cost
+
+A program that speaks only HTTP/1.1 must drop question marks from its new IDs. A new ID with Latin-1 letters costs one more look-up, and is refused if its twin with question marks has run.
+
+## The tests
+
+`GeneratedClientIT.aRequestIdThatItsHttpClientCannotSendIsRefusedOrFound`, which was a known issue, `aQuestionMarkIsTakenAtItsWordOverHttp2AndInAUrl`, and `ResendsTest.aRequestThatRanInAnEarlierSpellingDoesNotRunInThePresentOne`.

@@ -38,6 +38,7 @@ import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.server.front.request.RequestIdHeader;
 import io.tidemark.wire.v1.Request;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +115,13 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
     var body = UnsafeByteOperations.unsafeWrap(http.content().array());
     var target = new Target(context.rawPath());
     boolean quote = NumbersAsStrings.areAskedFor(context.path(), target);
-    return switch (HttpRoutes.parse(target, http.headers(), body)) {
+    Message message = HttpRoutes.parse(target, http.headers(), body);
+    if (!context.sessionProtocol().isMultiplex()
+        && message instanceof Request request
+        && !request.getWrite().getCancel()) {
+      RequestIdHeader.refuseQuestionMarks(Wire.bytes(request.getWrite().getRequestId()));
+    }
+    return switch (message) {
       case FeedRequest feed -> {
         HeadHeaders heads = heads(context);
         Source<FeedPage> pages =

@@ -1,12 +1,13 @@
 package io.tidemark.server.front.request;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.net.UrlEscapers;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.netty.util.AsciiString;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 
-/** Finds a header that was meant to protect a write from its resends, and would be ignored. */
+/** Finds a header that was meant to protect a write from its resends, and would not. */
 public final class RequestIdHeader {
   private static final String LETTERS = "idempotencykey";
 
@@ -26,6 +27,18 @@ public final class RequestIdHeader {
             "the header %s would not protect this write from a resend; %s"
                 .formatted(Bytes.utf8(name.toString()), remedy));
       }
+    }
+  }
+
+  /**
+   * For a header that came over HTTP/1.1. The JDK's client, and so a generated one, sends each
+   * letter that is not ASCII as a question mark there. So not even a duplicate can be trusted.
+   */
+  public static void refuseQuestionMarks(Bytes requestId) {
+    if (requestId.asUtf8().contains("?")) {
+      throw TidemarkException.badRequest(
+          "over HTTP/1.1 an Idempotency-Key cannot have a question mark, since some clients send one for any letter that is not ASCII. If this is a resend, first look at /v1/request/"
+              + UrlEscapers.urlPathSegmentEscaper().escape(requestId.asUtf8()));
     }
   }
 

@@ -3,7 +3,6 @@ package io.tidemark.system.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.system.operate.Shell;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -59,9 +58,6 @@ class GeneratedClientIT {
   }
 
   @Test
-  @KnownIssue(
-      value = "The JDK's client sends other letters than ASCII as ? over HTTP/1.1",
-      failsWith = "under another ID")
   void aRequestIdThatItsHttpClientCannotSendIsRefusedOrFound(Rig rig) throws Exception {
     var put =
         HttpRequest.newBuilder(
@@ -77,6 +73,32 @@ class GeneratedClientIT {
 
       assertThat(hasRun && !found.contains("Committed")).as("it ran under another ID").isFalse();
     }
+  }
+
+  @Test
+  void aQuestionMarkIsTakenAtItsWordOverHttp2AndInAUrl(Rig rig) throws Exception {
+    var url = rig.cluster.file().node(rig.leader()).url();
+    var none = HttpRequest.BodyPublishers.noBody();
+    var put =
+        HttpRequest.newBuilder(url.resolve("/v1/kv/notes/asked"))
+            .header("Idempotency-Key", "why?")
+            .PUT(none);
+    var cancel = HttpRequest.newBuilder(url.resolve("/v1/request/why%3F/cancel")).POST(none);
+    List<String> answers = new ArrayList<>();
+    for (var request :
+        List.of(
+            put.version(HttpClient.Version.HTTP_2).build(),
+            put.version(HttpClient.Version.HTTP_1_1).build(),
+            cancel.version(HttpClient.Version.HTTP_1_1).build())) {
+      try (var http =
+          HttpClient.newBuilder().sslContext(Https.tls(rig.cluster.file(), rig.admin())).build()) {
+        answers.add(http.send(request, HttpResponse.BodyHandlers.ofString()).body());
+      }
+    }
+
+    assertThat(answers.get(0)).contains("Committed");
+    assertThat(answers.get(1)).contains("BAD_REQUEST", "/v1/request/why%3F");
+    assertThat(answers.get(2)).contains("Committed").doesNotContain("cancelled");
   }
 
   @Test
