@@ -7,11 +7,13 @@ import com.google.common.base.Throwables;
 import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.ContextLoader;
+import io.tidemark.store.os.ForeignFailure;
 import io.tidemark.store.os.ProcessorWait;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -76,6 +78,12 @@ final class GuardedRun<T extends @Nullable Object> {
               begun = new Begun(ProcessorWait.fromNow(), brake);
               try (var _ = ContextLoader.use(loader)) {
                 return code.apply(this);
+              } catch (Throwable thrown) {
+                Optional<ForeignFailure> standIn = ForeignFailure.insteadOf(thrown);
+                if (standIn.isPresent()) {
+                  throw standIn.get();
+                }
+                throw thrown;
               } finally {
                 brake.end();
                 VersionNotYetKnown.throwIfRaised();

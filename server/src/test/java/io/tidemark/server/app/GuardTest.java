@@ -84,6 +84,31 @@ class GuardTest {
     assertThat(patient.fault()).isEmpty();
   }
 
+  private static final class Circular extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    @Override
+    public String getMessage() {
+      return "it failed with " + this;
+    }
+  }
+
+  @Test
+  void anExceptionThatCannotBeDescribedIsReplacedByOneThatNamesIt() {
+    for (var thrown : List.of(new Circular(), new IllegalStateException("outer", new Circular()))) {
+      assertThatThrownBy(
+              () ->
+                  patient.call(
+                      LOADER,
+                      _ -> {
+                        throw thrown;
+                      }))
+          .isInstanceOf(RuntimeException.class)
+          .hasMessageContainingAll(thrown.getClass().getName(), "StackOverflowError")
+          .hasNoCause();
+    }
+  }
+
   @Test
   void aFunctionThatIsAlwaysSlowIsSuspendedToo() {
     var guard = new Guard("f", GuardedApplication.TIME_LIMIT, System::nanoTime);

@@ -9,6 +9,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.os.ForeignFailure;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import java.time.Duration;
@@ -72,7 +73,7 @@ final class RunFailures {
   private void log(Request request, Throwable thrown) {
     String what = nameOf(request);
     if (logRates.get(what, _ -> RateLimiter.create(1)).tryAcquire()) {
-      LOG.warn("{} failed for {}", what, request.caller().name(), thrown);
+      LOG.warn("{} failed for {}", what, request.caller().name(), ForeignFailure.describable(thrown));
     }
   }
 }

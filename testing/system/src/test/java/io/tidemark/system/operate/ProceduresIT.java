@@ -120,6 +120,16 @@ class ProceduresIT {
   }
 
   @Test
+  void anExceptionWhoseMessageCannotBeMadeKillsNoNode() {
+    assertThatThrownBy(() -> client.write(call("mumble", "")))
+        .isInstanceOfSatisfying(
+            TidemarkException.class,
+            e -> assertThat(e.code()).isEqualTo(ErrorCode.PROCEDURE_FAILED))
+        .hasMessageContaining("Mumbled");
+    assertThat(dead()).isEmpty();
+  }
+
+  @Test
   void aCallThatAsksForMoreThanTheHeapKillsNoNode() {
     assertThatThrownBy(() -> client.write(call("huge", "")))
         .isInstanceOfSatisfying(

@@ -36,8 +36,19 @@ public final class Workshop implements Application {
         Procedure.query("count", Of.class, Workshop::count),
         Procedure.query("dishonest", Of.class, Workshop::raise),
         new Procedure<>("huge", Of.class, (_, _) -> new long[Integer.MAX_VALUE - 16].length),
+        new Procedure<>("mumble", Of.class, (_, _) -> { throw new Mumbled(); }),
         new Procedure<>("unlucky", Of.class, Workshop::meetACrash),
         new Procedure<>("hog", Of.class, (_, _) -> hog()));
+  }
+
+  /** Its message cannot be made. */
+  private static final class Mumbled extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    @Override
+    public String getMessage() {
+      throw new IllegalStateException("no message");
+    }
   }
 
   private static Long raise(Transaction tx, Of of) {
