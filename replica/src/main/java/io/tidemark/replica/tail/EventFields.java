@@ -30,7 +30,7 @@ final class EventFields {
   }
 
   private static boolean hasNodesName(byte[] object) throws IOException {
-    try (JsonParser in = Json.parser(Bytes.wrap(object))) {
+    try (JsonParser in = Json.parserOfWritten(Bytes.wrap(object))) {
       in.nextToken();
       for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
         if (NODES.contains(name)) {
@@ -45,7 +45,7 @@ final class EventFields {
 
   private static byte[] withUnderscores(byte[] object) throws IOException {
     var renamed = new ByteArrayOutputStream();
-    try (JsonParser in = Json.parser(Bytes.wrap(object));
+    try (JsonParser in = Json.parserOfWritten(Bytes.wrap(object));
         JsonGenerator out = Json.MAPPER.createGenerator(renamed)) {
       while (in.nextToken() != null) {
         if (in.hasToken(JsonToken.FIELD_NAME)

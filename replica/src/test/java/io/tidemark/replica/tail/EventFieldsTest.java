@@ -3,6 +3,9 @@ package io.tidemark.replica.tail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class EventFieldsTest {
@@ -16,6 +19,17 @@ class EventFieldsTest {
   void otherEventsStayAsTheyAre() {
     assertThat(renamed("{'type_':'type','inner':{'txid':1}}"))
         .isEqualTo("{'type_':'type','inner':{'txid':1}}");
+  }
+
+  @Test
+  void anyNameThatCanBeWrittenIsPassedOn() {
+    for (String name : List.of("🍕".substring(0, 1), "n".repeat(60_000))) {
+      String inner = Json.write(Map.of(name, 1)).asUtf8().replace('"', '\'');
+
+      assertThat(renamed(inner)).isEqualTo(inner);
+      assertThat(renamed("{'a':%s,'type':1}".formatted(inner)))
+          .isEqualTo("{'a':%s,'type_':1}".formatted(inner));
+    }
   }
 
   private static String renamed(String json) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.txn.request.QuotedNumbers;
 import io.tidemark.wire.Wire;
@@ -22,13 +23,6 @@ final class NumbersAsStrings {
   /** A result has been accepted as it is, so none of the limits on a request's JSON apply. */
   private static final JsonFactory ANY_RESULT =
       JsonFactory.builder()
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .maxNameLength(Integer.MAX_VALUE)
-                  .maxNestingDepth(Integer.MAX_VALUE)
-                  .build())
           .streamWriteConstraints(
               StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
           .build();
@@ -77,8 +71,7 @@ final class NumbersAsStrings {
 
   static ByteString quote(ByteString json) {
     ByteString.Output quoted = ByteString.newOutput();
-    // A copy, as one factory's parsers share a table of all the field names that they have met.
-    try (JsonParser in = ANY_RESULT.copy().createParser(json.toByteArray());
+    try (JsonParser in = Json.parserOfWritten(Wire.bytes(json));
         JsonGenerator out = ANY_RESULT.createGenerator(quoted)) {
       while (in.nextToken() != null) {
         if (in.currentToken().isNumeric()) {
