@@ -2,8 +2,6 @@ package io.tidemark.replica.receipt;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
-import io.tidemark.api.KeyRange;
-import io.tidemark.api.Order;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -14,8 +12,6 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.AppendedRows.Appended;
-import io.tidemark.store.engine.Cursor;
-import io.tidemark.store.window.Span;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,7 +20,8 @@ import java.util.List;
  * that it put while their table had the layout {@code APPEND}. Such a row never retires. Its key
  * has no ID, so only a search finds it.
  */
-record TransactionRows(TxId id, CommittedRows source, Catalogs catalog, Snapshot state, PutRowSearches searches) {
+record TransactionRows(
+    TxId id, CommittedRows source, Catalogs catalog, Snapshot state, PutRowSearches searches) {
   /** A search reads only the keys that start with {@code under}. */
   List<Appended> find(boolean isOlderThanTree, Bytes under) {
     List<Appended> rows = new ArrayList<>();
@@ -41,7 +38,10 @@ record TransactionRows(TxId id, CommittedRows source, Catalogs catalog, Snapshot
     boolean mayBeOfFirstRelease = isOlderThanTree && rows.isEmpty();
     for (Table table : catalog.tables()) {
       if (table.layout() == Table.Layout.RECORD && (mayBeOfFirstRelease || mayHavePutIn(table))) {
-        rows.addAll(searches.find(id, frozen(table), under, state).orElseThrow(() -> unfinished(mayBeOfFirstRelease)));
+        rows.addAll(
+            searches
+                .find(id, frozen(table), under, state)
+                .orElseThrow(() -> unfinished(mayBeOfFirstRelease)));
       }
     }
     if (rows.isEmpty() && givenUp != null) {
@@ -66,7 +66,8 @@ record TransactionRows(TxId id, CommittedRows source, Catalogs catalog, Snapshot
     String remedy = "say in 'under' how its key starts, as with PAYER/PAYEE/";
     return mayBeOfFirstRelease
         ? TidemarkException.badRequest(message + remedy)
-        : TidemarkException.unavailable(message + "try again, and the search goes on, or " + remedy);
+        : TidemarkException.unavailable(
+            message + "try again, and the search goes on, or " + remedy);
   }
 
   private static Space frozen(Table table) {

@@ -3,7 +3,6 @@ package io.tidemark.server.front.http;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Bytes;

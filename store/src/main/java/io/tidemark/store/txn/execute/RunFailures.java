@@ -73,7 +73,8 @@ final class RunFailures {
   private void log(Request request, Throwable thrown) {
     String what = nameOf(request);
     if (logRates.get(what, _ -> RateLimiter.create(1)).tryAcquire()) {
-      LOG.warn("{} failed for {}", what, request.caller().name(), ForeignFailure.describable(thrown));
+      LOG.warn(
+          "{} failed for {}", what, request.caller().name(), ForeignFailure.describable(thrown));
     }
   }
 }

@@ -53,7 +53,8 @@ public final class RequestSpelling {
 
   /**
    * Keeps an ID from running, or being called absent or cancelled, if it ran in a spelling that
-   * release 0.2.0 took in a header: in double quotes, in Latin-1, or both. Release 0.3.0 also took the question marks that the JDK's client sends for such letters.
+   * release 0.2.0 took in a header: in double quotes, in Latin-1, or both. Release 0.3.0 also took
+   * the question marks that the JDK's client sends for such letters.
    */
   public static void requireNoHeaderTwin(
       Principal caller, Bytes id, Snapshot snapshot, ErrorCode code) {

@@ -357,7 +357,15 @@ class ResendsTest {
 
   @Test
   void aRequestThatRanInAnEarlierSpellingDoesNotRunInThePresentOne() {
-    Map.of("pay-1", "\"pay-1\"", "Müller-1", "Müller-1", "Müller-2", "\"Müller-2\"", "Müller-3", "M?ller-3")
+    Map.of(
+            "pay-1",
+            "\"pay-1\"",
+            "Müller-1",
+            "Müller-1",
+            "Müller-2",
+            "\"Müller-2\"",
+            "Müller-3",
+            "M?ller-3")
         .forEach(
             (id, header) -> {
               TxId ran =

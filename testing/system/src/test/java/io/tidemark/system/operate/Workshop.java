@@ -36,7 +36,12 @@ public final class Workshop implements Application {
         Procedure.query("count", Of.class, Workshop::count),
         Procedure.query("dishonest", Of.class, Workshop::raise),
         new Procedure<>("huge", Of.class, (_, _) -> new long[Integer.MAX_VALUE - 16].length),
-        new Procedure<>("mumble", Of.class, (_, _) -> { throw new Mumbled(); }),
+        new Procedure<>(
+            "mumble",
+            Of.class,
+            (_, _) -> {
+              throw new Mumbled();
+            }),
         new Procedure<>("unlucky", Of.class, Workshop::meetACrash),
         new Procedure<>("hog", Of.class, (_, _) -> hog()));
   }
