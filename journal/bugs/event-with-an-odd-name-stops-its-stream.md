@@ -8,10 +8,12 @@ Kind: stall. State: fixed.
 
 **Cause.** An earlier fix made `EventFields` parse each event, to rename fields that would hide the node's. It used the parser for requests, which refuses half a surrogate pair in a name, and names of over 50,000 letters. `Json.write` makes both.
 
-**Fix.** `Json.parserOfWritten` has none of those limits.
+**Fix.** `WrittenJson` parses without those limits, and reads the escape of a surrogate as another letter. The parser only says where tokens are, and the underscores go into the original bytes.
 
-**The same mistake elsewhere.** `NumbersAsStrings` had lifted the limits, but still parsed bytes. It now uses the same parser.
+**A wrong guess.** A parser of characters was expected to take half a pair. It refuses that too.
 
-**Test.** `EventFieldsTest.anyNameThatCanBeWrittenIsPassedOn`.
+**The same mistake elsewhere.** `NumbersAsStrings` had lifted the limits, but also refused half a pair, in an event or a result. It now adds its quotes in the same way.
 
-**Cost.** An event is decoded to text before it is parsed. That was not timed.
+**Test.** `EventFieldsTest.anyNameThatCanBeWrittenIsPassedOn` and `NumbersAsStringsTest.onlyTheNumbersChangeWhateverTheNamesAre`.
+
+**Cost.** An event is copied twice before it is parsed. That was not timed.

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -106,18 +105,6 @@ public final class Json {
         }
       };
 
-  private static final JsonFactory WRITTEN =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .maxNameLength(Integer.MAX_VALUE)
-                  .maxNestingDepth(Integer.MAX_VALUE)
-                  .build())
-          .build();
-
   private Json() {}
 
   /** Writes and reads a type as its text in ISO 8601, and never as a number of unknown unit. */
@@ -154,14 +141,6 @@ public final class Json {
    */
   public static JsonParser parser(Bytes json) throws IOException {
     return MAPPER.getFactory().copy().setCodec(MAPPER).createParser(json.array());
-  }
-
-  /**
-   * A parser for what {@link #write} has made. None of the limits on a request's JSON apply, and a
-   * name may have half of a surrogate pair, which a parser of bytes refuses.
-   */
-  public static JsonParser parserOfWritten(Bytes json) throws IOException {
-    return WRITTEN.createParser(json.asUtf8());
   }
 
   /**

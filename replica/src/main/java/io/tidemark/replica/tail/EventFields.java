@@ -1,13 +1,12 @@
 package io.tidemark.replica.tail;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.CharMatcher;
-import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
+import io.tidemark.api.json.WrittenJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps an application's fields from hiding those that the node adds to an event. */
@@ -22,41 +21,38 @@ final class EventFields {
    * {@code type_} get one more too. Failing instead would let one row stop a stream for good.
    */
   static byte[] renamed(byte[] object) {
-    try {
-      return hasNodesName(object) ? withUnderscores(object) : object;
-    } catch (IOException e) {
-      throw new IllegalArgumentException("an event's fields are not sound JSON", e);
-    }
-  }
-
-  private static boolean hasNodesName(byte[] object) throws IOException {
-    try (JsonParser in = Json.parserOfWritten(Bytes.wrap(object))) {
+    List<Integer> starts = new ArrayList<>();
+    boolean hasNodesName = false;
+    try (JsonParser in = WrittenJson.tokensOf(object)) {
       in.nextToken();
-      for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
-        if (NODES.contains(name)) {
-          return true;
+      while (in.nextToken() == JsonToken.FIELD_NAME) {
+        hasNodesName |= NODES.contains(in.currentName());
+        if (NODES.contains(UNDERSCORE.trimTrailingFrom(in.currentName()))) {
+          starts.add(WrittenJson.offsetOf(in));
         }
         in.nextToken();
         in.skipChildren();
       }
-      return false;
+    } catch (IOException e) {
+      throw new IllegalArgumentException("an event's fields are not sound JSON", e);
     }
+    return hasNodesName ? withUnderscores(object, starts) : object;
   }
 
-  private static byte[] withUnderscores(byte[] object) throws IOException {
+  /** Takes the offsets of the opening quotes of names that have no quote in them. */
+  private static byte[] withUnderscores(byte[] object, List<Integer> starts) {
     var renamed = new ByteArrayOutputStream();
-    try (JsonParser in = Json.parserOfWritten(Bytes.wrap(object));
-        JsonGenerator out = Json.MAPPER.createGenerator(renamed)) {
-      while (in.nextToken() != null) {
-        if (in.hasToken(JsonToken.FIELD_NAME)
-            && in.getParsingContext().getParent().inRoot()
-            && NODES.contains(UNDERSCORE.trimTrailingFrom(in.currentName()))) {
-          out.writeFieldName(in.currentName() + '_');
-        } else {
-          out.copyCurrentEventExact(in);
-        }
+    int copied = 0;
+    for (int start : starts) {
+      int end = start + 1;
+      while (object[end] != '"') {
+        end++;
       }
+      renamed.write(object, copied, end - copied);
+      renamed.write('_');
+      copied = end;
     }
+    renamed.write(object, copied, object.length - copied);
     return renamed.toByteArray();
   }
 }

@@ -1,12 +1,9 @@
 package io.tidemark.server.front.http;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.google.protobuf.ByteString;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
+import io.tidemark.api.json.WrittenJson;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.txn.request.QuotedNumbers;
 import io.tidemark.wire.Wire;
@@ -19,13 +16,6 @@ import java.util.Map;
 
 /** Quotes the numbers in a procedure's result, since JavaScript rounds those above 2^53. */
 final class NumbersAsStrings {
-  /** A result has been accepted as it is, so none of the limits on a request's JSON apply. */
-  private static final JsonFactory ANY_RESULT =
-      JsonFactory.builder()
-          .streamWriteConstraints(
-              StreamWriteConstraints.builder().maxNestingDepth(Integer.MAX_VALUE).build())
-          .build();
-
   private NumbersAsStrings() {}
 
   /** Only a request whose reply has a result, or events, takes the parameter. */
@@ -69,19 +59,24 @@ final class NumbersAsStrings {
   }
 
   static ByteString quote(ByteString json) {
+    byte[] plain = json.toByteArray();
     ByteString.Output quoted = ByteString.newOutput();
-    try (JsonParser in = Json.parserOfWritten(Wire.bytes(json));
-        JsonGenerator out = ANY_RESULT.createGenerator(quoted)) {
+    int copied = 0;
+    try (JsonParser in = WrittenJson.tokensOf(plain)) {
       while (in.nextToken() != null) {
         if (in.currentToken().isNumeric()) {
-          out.writeString(in.getText());
-        } else {
-          out.copyCurrentEvent(in);
+          int start = WrittenJson.offsetOf(in);
+          quoted.write(plain, copied, start - copied);
+          quoted.write('"');
+          quoted.write(plain, start, in.getTextLength());
+          quoted.write('"');
+          copied = start + in.getTextLength();
         }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    quoted.write(plain, copied, plain.length - copied);
     return quoted.toByteString();
   }
 }

@@ -10,6 +10,19 @@ import org.junit.jupiter.api.Test;
 /** Whatever a procedure has returned can be quoted. */
 class NumbersAsStringsTest {
   @Test
+  void onlyTheNumbersChangeWhateverTheNamesAre() {
+    String json = "{'\\uD83C':%s,'é\\\\uD1':[%s,{'a':%s},'2'],'z':%s}".replace('\'', '"');
+
+    assertThat(quoted(json.formatted("1", "-0.50", "1e3", "0")))
+        .isEqualTo(json.formatted("\"1\"", "\"-0.50\"", "\"1e3\"", "\"0\""));
+    assertThat(quoted("-17")).isEqualTo("\"-17\"");
+  }
+
+  private static String quoted(String json) {
+    return NumbersAsStrings.quote(ByteString.copyFromUtf8(json)).toStringUtf8();
+  }
+
+  @Test
   void aNumberOfAnyLengthIsQuotedAsItWasWritten() {
     String digits = "7".repeat(1500);
     assertThat(quoted("[%s,-0.%1$s,1E+400]".formatted(digits)))

@@ -1,0 +1,40 @@
+package io.tidemark.api.json;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import java.io.IOException;
+
+/** Finds the tokens in JSON that the node has written, so that it can add to those very bytes. */
+public final class WrittenJson {
+  /** It has been accepted as it is, so none of the limits on a request's JSON apply. */
+  private static final JsonFactory UNLIMITED =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNumberLength(Integer.MAX_VALUE)
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxNestingDepth(Integer.MAX_VALUE)
+                  .build())
+          .build();
+
+  private WrittenJson() {}
+
+  /**
+   * Its offsets, numbers and ASCII are true. Other text may not be: Jackson writes half a surrogate
+   * pair in a name and refuses to read it, so such escapes are read as other letters.
+   */
+  public static JsonParser tokensOf(byte[] json) throws IOException {
+    String masked = new String(json, ISO_8859_1).replace("\\uD", "\\uE").replace("\\ud", "\\ue");
+    // A copy, as one factory's parsers share a table of all the field names that they have met.
+    return UNLIMITED.copy().createParser(masked.getBytes(ISO_8859_1));
+  }
+
+  /** Where the parser's token starts. */
+  public static int offsetOf(JsonParser tokens) {
+    return (int) tokens.currentTokenLocation().getByteOffset();
+  }
+}
