@@ -256,7 +256,15 @@ public final class Catalog implements Catalogs {
 
   /** Whether both have the procedure, from one version of its application. */
   public boolean hasSameCode(String procedure, Catalog other) {
-    String owner = procedureOwners.get(procedure);
+    return hasSameVersion(procedureOwners.get(procedure), other);
+  }
+
+  /** Whether both have the table, from one version of its application. */
+  public boolean hasSameCodeForTable(String table, Catalog other) {
+    return hasSameVersion(tableOwners.get(table), other);
+  }
+
+  private boolean hasSameVersion(@Nullable String owner, Catalog other) {
     return owner != null && Objects.equals(applications.get(owner), other.applications.get(owner));
   }
 

@@ -104,7 +104,7 @@ public final class ReadRights implements Reader, AutoCloseable {
     return next.readableBy(both(table.readRule(), next.readRule()));
   }
 
-  /** Likewise for an index. One that is only Pending shows a member nothing. */
+  /** Likewise for an index. One whose extractor is only Pending shows a member nothing. */
   public Index index(String table, String name) {
     Catalog pending = pendingCatalog();
     if (pending == null) {
@@ -115,10 +115,14 @@ public final class ReadRights implements Reader, AutoCloseable {
           .orElseGet(() -> catalog().index(table, name));
     }
     Index next = pending.index(table, name);
+    ReadRule ofNext =
+        pending.hasSameCodeForTable(table, catalog().latest())
+            ? next.readRule()
+            : (_, _, _) -> false;
     ReadRule rule =
         catalog().table(table).indexes().stream()
             .filter(index -> index.name().equals(name))
-            .map(index -> both(index.readRule(), next.readRule()))
+            .map(index -> both(index.readRule(), ofNext))
             .findAny()
             .orElse(both((_, _, _) -> true, (_, _, _) -> false));
     return new Index(name, next.extractor(), rule);

@@ -18,10 +18,6 @@ class NumbersAsStringsTest {
     assertThat(quoted("-17")).isEqualTo("\"-17\"");
   }
 
-  private static String quoted(String json) {
-    return NumbersAsStrings.quote(ByteString.copyFromUtf8(json)).toStringUtf8();
-  }
-
   @Test
   void aNumberOfAnyLengthIsQuotedAsItWasWritten() {
     String digits = "7".repeat(1500);

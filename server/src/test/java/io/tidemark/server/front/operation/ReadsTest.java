@@ -163,6 +163,21 @@ class ReadsTest {
   }
 
   @Test
+  void norDoesAnIndexWhoseExtractorIsOnlyPending() {
+    Read<Boolean> mayRead =
+        (_, access, _) ->
+            access.shows(access.index("listed", "by_key").readRule(), Bytes.utf8("north/"));
+    var changed = new Upgrade(listing(ReadRule.OWNER), listing(ReadRule.OWNER));
+    var same = new App("app", List.of(listed(ReadRule.OWNER)), List.of());
+    var another = new App("another", List.of(), List.of());
+    var unrelated = new Upgrade(Catalog.of(List.of(same)), Catalog.of(List.of(same, another)));
+
+    assertFails(ErrorCode.UNAVAILABLE, () -> read(NORTH, changed, ACTIVATION, BEFORE, mayRead));
+    assertThat(read(NORTH, changed, ACTIVATION, ACTIVATION, mayRead)).isTrue();
+    assertThat(read(NORTH, unrelated, ACTIVATION, BEFORE, mayRead)).isTrue();
+  }
+
+  @Test
   void aQueryThatFindsNothingAtTheWatermarkStillAnswers() {
     Procedure<?> finds =
         Procedure.query(
@@ -237,10 +252,27 @@ class ReadsTest {
     return Catalog.of(List.of(app, new HotKeysQuery(hot)));
   }
 
-  /** A query needs no other parts of a node than these. */
+  private interface Read<T> {
+    T of(Sources sources, ReadRights access, Snapshot data);
+  }
+
   @SuppressWarnings("NullAway")
   private static String ask(
       Principal who, String query, Catalogs catalogs, TxId at, TxId watermark) {
+    var call = new Operation.Call(query, Bytes.utf8("{}"));
+    return read(
+        who,
+        catalogs,
+        at,
+        watermark,
+        (sources, access, data) ->
+            new Reads(sources, null).answer(access, data, who, call, false).json().asUtf8());
+  }
+
+  /** A read needs no other parts of a node than these. */
+  @SuppressWarnings("NullAway")
+  private static <T> T read(
+      Principal who, Catalogs catalogs, TxId at, TxId watermark, Read<T> read) {
     var store = new Store(new MemoryEngine(), WindowLimits.defaults());
     var first = new BatchWriter();
     var listed = new StoredTable(listed(ReadRule.OWNER));
@@ -282,8 +314,7 @@ class ReadsTest {
             null);
     try (Snapshot data = store.snapshotAt(at);
         var access = ReadRights.to(data, new Caller(who, "01", Long.MAX_VALUE, null), sources)) {
-      var call = new Operation.Call(query, Bytes.utf8("{}"));
-      return new Reads(sources, null).answer(access, data, who, call, false).json().asUtf8();
+      return read.of(sources, access, data);
     }
   }
 }
