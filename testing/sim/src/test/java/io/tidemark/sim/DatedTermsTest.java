@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.known.KnownIssue;
@@ -114,6 +116,35 @@ class DatedTermsTest {
     }
 
     assertThat(terms.getLast()).as("the second term").isGreaterThan(terms.getFirst());
+  }
+
+  @Test
+  void whatSuchAClusterGivesUpIsLostThoughItHasElectedALeaderSince() {
+    Scenario s = recovered();
+    List<Machine> all = s.cluster.machines();
+    List<Machine.Image> images = all.stream().map(Machine::image).toList();
+    TxId paid = s.commit(s.leader());
+    for (int elections = 0; elections < 6; elections++) {
+      Machine leader = s.leader();
+      leader.kill();
+      leader.start();
+      s.commit(s.leader());
+    }
+    Head last = s.commitAndSign(s.leader());
+    all.forEach(machine -> machine.goBackTo(images.get(machine.index())));
+    s.run(ofSeconds(1));
+    s.cluster.heal(all);
+    s.commit(s.leader());
+    Machine leader = s.leader();
+    s.show(leader, last, leader);
+    s.await("all have stopped", () -> all.stream().allMatch(machine -> s.stopOf(machine) != null));
+    assertThat(s.stopOf(leader).kind()).isEqualTo(Stop.Kind.MISSING);
+
+    all.forEach(machine -> s.recover(machine, all, last.id()));
+    s.commit(s.leader());
+
+    var status = s.leader().running().replicaStatus();
+    assertThatThrownBy(() -> status.status(paid)).hasMessageContaining("was lost");
   }
 
   @ParameterizedTest
