@@ -1,6 +1,7 @@
 package io.tidemark.cli.operate;
 
 import io.tidemark.admin.Await;
+import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.cli.user.FolderOption;
@@ -81,9 +82,11 @@ public final class FailoverCommand implements Callable<Integer> {
     List<String> going;
     Set<String> running;
     try (var nodes = admin.connect(cluster)) {
-      voters = votersOf(nodes);
+      List<Replica> replicas = replicasOf(nodes);
+      voters = replicas.stream().filter(each -> !each.getNonVoter()).map(Replica::getName).toList();
       new MemberFiles(cluster, folder.path()).requireCurrent(nodes, "");
       going = new ArrayList<>(voters);
+      going.addAll(halfRemoved(cluster, replicas));
       going.removeAll(coming);
       if (!yes && !acceptRisk) {
         throw new IllegalArgumentException(
@@ -109,6 +112,8 @@ public final class FailoverCommand implements Callable<Integer> {
           for (String node : coming) {
             if (!voters.contains(node)) {
               members.promote(node);
+            } else { // An earlier run may have ended just after the promotion.
+              ClusterFolder.open(folder.path()).noteVotes(node, true);
             }
           }
           for (String node : going) {
@@ -134,12 +139,18 @@ public final class FailoverCommand implements Callable<Integer> {
     }
   }
 
-  private static List<String> votersOf(Nodes nodes) {
+  /** The folder's voters that have left the log. An earlier run may not have revoked them. */
+  private List<String> halfRemoved(Inventory cluster, List<Replica> replicas) {
+    List<String> members =
+        replicas.stream().filter(MemberFiles::isMember).map(Replica::getName).toList();
+    return cluster.names().stream()
+        .filter(name -> ClusterFolder.votes(folder.path(), name) && !members.contains(name))
+        .toList();
+  }
+
+  private static List<Replica> replicasOf(Nodes nodes) {
     try {
-      return nodes.awaitStatus(nodes.awaitLeader()).getReplicasList().stream()
-          .filter(each -> !each.getNonVoter())
-          .map(Replica::getName)
-          .toList();
+      return nodes.awaitStatus(nodes.awaitLeader()).getReplicasList();
     } catch (Await.Timeout e) {
       throw new IllegalStateException(
           "nobody leads. If the majority is lost for good, name empty machines to take the lost voters' places, as NODE=HOST",

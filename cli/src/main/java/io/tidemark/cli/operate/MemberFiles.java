@@ -86,10 +86,8 @@ final class MemberFiles {
     for (Replica replica :
         Iterables.concat(leader.getReplicasList(), leader.getUnlistedReplicasList())) {
       String name = replica.getName();
-      // The leader's own file may still list a removed member, which has no generation.
-      boolean isMember = !replica.getNonVoter() || replica.getGeneration() > 0;
       Member known = model.member(name).orElse(null);
-      if (isMember && known == null) {
+      if (isMember(replica) && known == null) {
         differences.put(name, "it lacks " + name);
       } else if (known != null && known.generation() < replica.getGeneration()) {
         differences.put(name, "it has an earlier machine of " + name);
@@ -107,6 +105,11 @@ final class MemberFiles {
               + " or repeat the 'member add' or 'replace' of each such member in this one");
     }
     System.err.println("tidemark: warning: " + problem + ". Install no node.toml from it yet");
+  }
+
+  /** The leader's own file may still list a removed member, which has no generation. */
+  static boolean isMember(Replica replica) {
+    return !replica.getNonVoter() || replica.getGeneration() > 0;
   }
 
   /** Gives a member this address. A new one gets the other settings of the first. */

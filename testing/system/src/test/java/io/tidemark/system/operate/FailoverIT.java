@@ -2,9 +2,13 @@ package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.admin.ClusterFolder;
+import io.tidemark.admin.Inventory;
+import io.tidemark.admin.Nodes;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.ConfigFile;
+import io.tidemark.wire.v1.ChangeMemberRequest;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -61,6 +65,23 @@ class FailoverIT {
     assertThat(shell.ok("tidemark failover --dir c b --yes")).contains("The voters are b-1");
     nodes.get("a-1").close();
     shell.eventually("tidemark put --dir c notes k second", "Committed");
+  }
+
+  @Test
+  void aRepeatFinishesWhatOnlyTheLogHasOfTheFirstRun() throws IOException {
+    shell.ok("tidemark member add --dir c audit-1 audit=127.0.0.1:" + (port + 6));
+    Inventory cluster = Inventory.read(folder.resolve("c"));
+    shell.eventually("tidemark member promote --dir c b-1", "b-1 votes");
+    ClusterFolder.open(folder.resolve("c")).noteVotes("b-1", false);
+    try (var admin = new Nodes(() -> cluster)) {
+      admin.changeMember(ChangeMemberRequest.Kind.REMOVE, "a-1");
+    }
+
+    assertThat(shell.ok("tidemark failover --dir c b --yes")).contains("The voters are b-1");
+
+    assertThat(shell.ok("tidemark cert list --dir c")).containsPattern("a-1 .*revoked");
+    assertThat(Inventory.read(folder.resolve("c")).names()).containsOnly("b-1", "audit-1");
+    assertThat(ClusterFolder.votes(folder.resolve("c"), "b-1")).isTrue();
   }
 
   @Test
