@@ -309,7 +309,8 @@ public final class HardState {
    */
   public void passTermsBefore(Instant date) {
     if (log.committedProtocol() >= Membership.NEWEST_PROTOCOL) {
-      enter(date.getEpochSecond() - 1);
+      long restoreTerm = log.terms().incarnation().term();
+      enter(RecoveryOrder.termAt(date, log.terms().breakTerm(), restoreTerm) - 1);
     }
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HistoryId;
+import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.server.archive.ArchiveIdentity.Kind;
 import java.io.IOException;
 import java.net.URI;
@@ -445,10 +446,11 @@ public final class Succession {
       boolean hasWritten =
           part.incarnation() != incarnation || term > 0 || part.lastSpan().isPresent();
       return hasWritten
-          && incarnation <= millis
-          && (term <= millis
+          && RecoveryOrder.narrow(incarnation) <= millis
+          && (RecoveryOrder.narrow(term) <= millis
               || part.lastReadableChunk()
-                  .filter(chunk -> chunk.terms().incarnation().term() <= millis)
+                  .filter(
+                      chunk -> RecoveryOrder.narrow(chunk.terms().incarnation().term()) <= millis)
                   .isPresent());
     }
     if (millis == Long.MAX_VALUE) {
@@ -458,12 +460,12 @@ public final class Succession {
     if (content.isPresent()) {
       Moment moment = Json.read(content.get(), Moment.class);
       Archive.requireFormat(moment.format(), FORMAT);
-      return Math.max(moment.millis(), recorded.firstTerm) <= millis;
+      return Math.max(moment.millis(), RecoveryOrder.narrow(recorded.firstTerm)) <= millis;
     }
-    if (recorded.firstTerm <= millis) {
+    if (RecoveryOrder.narrow(recorded.firstTerm) <= millis) {
       requireSurelyBefore(recorded, millis);
     }
-    return recorded.firstTerm <= millis;
+    return RecoveryOrder.narrow(recorded.firstTerm) <= millis;
   }
 
   /**
@@ -478,7 +480,7 @@ public final class Succession {
     }
     long parentsLast = ArchiveRestore.latestMillis(lastPartOf(earlier.last()), _ -> true);
     Archive own = archive.in(undated.incarnation);
-    if (parentsLast > undated.firstTerm
+    if (parentsLast > RecoveryOrder.narrow(undated.firstTerm)
         && (parentsLast > millis
             || StateCopy.until(own, millis).stream()
                 .noneMatch(copy -> copy.millis() >= parentsLast))) {
