@@ -3,7 +3,6 @@ package io.tidemark.admin;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.api.history.HistoryId;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.log.Membership;
 import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.replica.founding.FoundingOrder.Restore;
@@ -121,7 +120,7 @@ public final class RemoteFounding {
       }
     } else {
       Restoration.awaitClock(
-          RecoveryOrder.narrow(restore.mark().term()),
+          restore.mark().term(),
           restore.node() + " was restored",
           "empty its data folder, undo any take-over, and restore again");
     }

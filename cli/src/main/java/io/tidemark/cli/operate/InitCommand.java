@@ -8,7 +8,6 @@ import io.tidemark.admin.UnreportedActs;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.cli.user.HeadFile;
 import io.tidemark.client.KeptHeads;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.archive.ParentCluster;
 import io.tidemark.server.archive.SeenArchive;
@@ -262,10 +261,7 @@ public final class InitCommand implements Callable<Integer> {
     cluster.addServiceNames(from == null ? List.of() : ClusterFolder.open(from).serviceNames());
     cluster.addServiceNames(serviceNames.given());
     long oldIncarnation = old.isEmpty() ? 0 : old.getFirst().incarnation();
-    long incarnation =
-        from == null
-            ? 0
-            : Math.max(RecoveryOrder.widen(System.currentTimeMillis()), oldIncarnation + 1);
+    long incarnation = from == null ? 0 : Math.max(System.currentTimeMillis(), oldIncarnation + 1);
     var configs = new ArrayList<NodeConfig>();
     for (NodeConfig.Member member : members) {
       String name = member.name();

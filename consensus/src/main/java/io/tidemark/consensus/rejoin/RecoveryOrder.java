@@ -25,33 +25,6 @@ public record RecoveryOrder(
 
   private static final long MILLIS_PER_TERM = 10;
 
-  /** With it, three years of seconds fit between two recoveries that are ten seconds apart. */
-  private static final long ROOM = 100_000;
-
-  /** No term that was made without that room reaches this. */
-  private static final long WIDE = 100_000_000_000_000L;
-
-  /** The first term of a restore at this time, or the number of a folder that is made then. */
-  public static long widen(long millis) {
-    return millis * ROOM;
-  }
-
-  /** The same term or number on the scale of release 0.3.0. */
-  public static long narrow(long term) {
-    return term >= WIDE ? term / ROOM : term;
-  }
-
-  /** The term of a date, counted from a recovery, and below that of any later one. */
-  public static long termAt(Instant date, long breakTerm, long restoreTerm) {
-    if (breakTerm < WIDE) {
-      return date.getEpochSecond();
-    }
-    long first = narrow(restoreTerm);
-    long beganMillis = first + (breakTerm / ROOM - first) * MILLIS_PER_TERM;
-    long seconds = (date.toEpochMilli() - beganMillis + MOST_OWN_JUMPS * MILLIS_PER_TERM) / 1000;
-    return breakTerm + Math.min(seconds, (TERM_JUMP - 1) * ROOM);
-  }
-
   /** The nodes of one recovery each add their jump, which can put its term this far ahead. */
   private static final long MOST_OWN_JUMPS = Membership.MAX_MEMBERS * TERM_JUMP;
 
@@ -70,11 +43,7 @@ public record RecoveryOrder(
    * @param incarnation where this history was last restored, if it has entries
    */
   public long termAfter(long highest, @Nullable TxId incarnation) {
-    return ROOM * narrowTermAfter(highest >= WIDE ? highest / ROOM : highest, incarnation);
-  }
-
-  private long narrowTermAfter(long highest, @Nullable TxId incarnation) {
-    long first = incarnation == null ? 0 : narrow(incarnation.term());
+    long first = incarnation == null ? 0 : incarnation.term();
     long byDate = first + (date.toEpochMilli() - first) / MILLIS_PER_TERM;
     if (byDate >= Math.max(first, highest - MOST_OWN_JUMPS)) {
       return Math.max(highest + TERM_JUMP, byDate);

@@ -309,8 +309,7 @@ public final class HardState {
    */
   public void passTermsBefore(Instant date) {
     if (log.committedProtocol() >= Membership.NEWEST_PROTOCOL) {
-      long restoreTerm = log.terms().incarnation().term();
-      enter(RecoveryOrder.termAt(date, log.terms().breakTerm(), restoreTerm) - 1);
+      enter(date.getEpochSecond() - 1);
     }
   }
 

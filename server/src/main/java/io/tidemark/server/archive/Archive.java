@@ -62,7 +62,7 @@ public record Archive(
   private static final int FEW = 16;
   static final long LAST_SEQNO = 999_999_999_999_999_999L;
   private static final Pattern CHUNK = Pattern.compile(".*/([0-9]{18})-([0-9]{18})");
-  private static final Pattern INCARNATION = Pattern.compile("[0-9]{15,18}");
+  private static final Pattern INCARNATION = Pattern.compile("[0-9]{15}");
 
   /** The sequence numbers that a chunk's name claims, both included. */
   record Span(long first, long last) {}

@@ -39,7 +39,7 @@ record ArchiveIdentity(List<Entry> records, List<Entry> unproved, List<Entry> do
      */
     DECLARED("[0-9]{1,18}"),
     /** It has been recovered. The value is that of an {@link Epochs.Recovery}. */
-    RECOVERY("[0-9]{1,18}-[0-9]{1,18}\\.[0-9]{1,18}-[0-9]{1,18}"),
+    RECOVERY("[0-9]{1,15}-[0-9]{1,18}\\.[0-9]{1,18}-[0-9]{1,18}"),
     /**
      * It has moved on to the URL in the object. The value is that of the move's {@link #ARRIVING},
      * or the URL's hash.
@@ -58,7 +58,7 @@ record ArchiveIdentity(List<Entry> records, List<Entry> unproved, List<Entry> do
     private final Pattern pattern;
 
     Kind(String value) {
-      pattern = Pattern.compile(".*/([0-9]{15,18})-%s-(%s)".formatted(word(), value));
+      pattern = Pattern.compile(".*/([0-9]{15})-%s-(%s)".formatted(word(), value));
     }
 
     private String word() {

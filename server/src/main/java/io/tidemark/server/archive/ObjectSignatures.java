@@ -29,7 +29,7 @@ record ObjectSignatures(
     boolean refusesAsDamage) {
   static final ObjectSignatures NONE = new ObjectSignatures(null, null, "");
 
-  private static final Pattern SIGNED = Pattern.compile("([^/]+)/([0-9]{15,18})/.*");
+  private static final Pattern SIGNED = Pattern.compile("([^/]+)/([0-9]{15})/.*");
   private static final Pattern PIECE = Pattern.compile("[^/]+/[0-9]+/pieces/[^/]+/[0-9a-f]{64}");
   private static final Pattern REVOCATION = Pattern.compile("([^/]+)/revoked/.*");
 

@@ -6,7 +6,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HistoryId;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.server.archive.ArchiveIdentity.Kind;
 import java.io.IOException;
 import java.net.URI;
@@ -446,11 +445,10 @@ public final class Succession {
       boolean hasWritten =
           part.incarnation() != incarnation || term > 0 || part.lastSpan().isPresent();
       return hasWritten
-          && RecoveryOrder.narrow(incarnation) <= millis
-          && (RecoveryOrder.narrow(term) <= millis
+          && incarnation <= millis
+          && (term <= millis
               || part.lastReadableChunk()
-                  .filter(
-                      chunk -> RecoveryOrder.narrow(chunk.terms().incarnation().term()) <= millis)
+                  .filter(chunk -> chunk.terms().incarnation().term() <= millis)
                   .isPresent());
     }
     if (millis == Long.MAX_VALUE) {
@@ -460,12 +458,12 @@ public final class Succession {
     if (content.isPresent()) {
       Moment moment = Json.read(content.get(), Moment.class);
       Archive.requireFormat(moment.format(), FORMAT);
-      return Math.max(moment.millis(), RecoveryOrder.narrow(recorded.firstTerm)) <= millis;
+      return Math.max(moment.millis(), recorded.firstTerm) <= millis;
     }
-    if (RecoveryOrder.narrow(recorded.firstTerm) <= millis) {
+    if (recorded.firstTerm <= millis) {
       requireSurelyBefore(recorded, millis);
     }
-    return RecoveryOrder.narrow(recorded.firstTerm) <= millis;
+    return recorded.firstTerm <= millis;
   }
 
   /**
@@ -480,7 +478,7 @@ public final class Succession {
     }
     long parentsLast = ArchiveRestore.latestMillis(lastPartOf(earlier.last()), _ -> true);
     Archive own = archive.in(undated.incarnation);
-    if (parentsLast > RecoveryOrder.narrow(undated.firstTerm)
+    if (parentsLast > undated.firstTerm
         && (parentsLast > millis
             || StateCopy.until(own, millis).stream()
                 .noneMatch(copy -> copy.millis() >= parentsLast))) {

@@ -5,7 +5,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.log.NodeId;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.config.Address;
@@ -157,7 +156,7 @@ final class TakeOvers {
 
   private boolean mayParentRun(long firstTerm) {
     return watch.isDeclaredReal()
-        && System.currentTimeMillis() - RecoveryOrder.narrow(firstTerm) < PARENT_MAY_RUN.toMillis();
+        && System.currentTimeMillis() - firstTerm < PARENT_MAY_RUN.toMillis();
   }
 
   private void takeUpRevocationsAt(URI place) throws IOException {

@@ -28,7 +28,7 @@ record TwinStore(
     Consumer<IOException> onDamage)
     implements ObjectStore {
   private static final String SUFFIX = "_twin";
-  private static final Pattern NAME = Pattern.compile("([^/]+/(?:[0-9]{15,18}/)?([a-z-]+))(/.*)");
+  private static final Pattern NAME = Pattern.compile("([^/]+/(?:[0-9]{15}/)?([a-z-]+))(/.*)");
 
   /** These are empty, are copies already, or only speak of the log, which says it all again. */
   private static final Set<String> SINGLE =

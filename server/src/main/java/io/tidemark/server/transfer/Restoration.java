@@ -9,7 +9,6 @@ import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.DataFolder;
 import io.tidemark.log.LogOptions;
@@ -319,10 +318,10 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
     Instant made =
         CertificateAuthority.issuedAt(Pem.readCertificates(config.tls().ca()).getFirst());
     awaitClock(
-        Math.max(made.toEpochMilli(), RecoveryOrder.narrow(config.incarnation())),
+        Math.max(made.toEpochMilli(), config.incarnation()),
         "the cluster's folder was made",
         "run 'tidemark init' again");
-    return Math.max(RecoveryOrder.widen(System.currentTimeMillis()), highestOldTerm + 1);
+    return Math.max(System.currentTimeMillis(), highestOldTerm + 1);
   }
 
   /**

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -85,7 +84,7 @@ class ArchiveChainsTest {
 
     private ArchivedCluster real;
     private @Nullable ArchivedCluster rehearsal;
-    private long now = 1_800_000_000_000L;
+    private long now = 1_000_000_000;
 
     Chain(Random random, @Nullable Duration retention) throws IOException {
       this.random = random;
@@ -159,9 +158,9 @@ class ArchiveChainsTest {
         terms = fill(engine, ArchiveRestore.to(real.archive, pick(recent(kept)).id));
       }
       return begin(
-          real.archive.in(RecoveryOrder.widen(now)),
+          real.archive.in(now),
           engine,
-          Restoration.resume(engine, terms, RecoveryOrder.widen(now), Map.of()),
+          Restoration.resume(engine, terms, now, Map.of()),
           retention,
           random);
     }
@@ -213,7 +212,7 @@ class ArchiveChainsTest {
     }
 
     void check() throws IOException {
-      Archive archive = real.archive.in(RecoveryOrder.widen(now + 1));
+      Archive archive = real.archive.in(now + 1);
       assertGives(ArchiveRestore.to(archive, Long.MAX_VALUE), kept.getLast());
       for (Point point : recent(kept)) {
         assertGives(ArchiveRestore.to(archive, point.id), point);

@@ -2,7 +2,6 @@ package io.tidemark.sim;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.Stop;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.SegmentedLog;
@@ -48,7 +47,7 @@ record Backup(List<TxBatch> state, TermHistory terms, Point end) {
     Machine first = world.pick(all);
     Machine.Folder folder = first.folder();
     folder.engine().replaceWith(state);
-    long term = RecoveryOrder.widen(first.wallClock().toEpochMilli());
+    long term = first.wallClock().toEpochMilli();
     LogPosition mark =
         Restoration.resume(folder.engine(), terms, term, Map.of()).knowingOfFork(forkedTerm);
     try (var files = SegmentedLog.open(folder.disk(), cluster.profile().log(), world.random(), 0)) {
