@@ -26,12 +26,6 @@ public final class Standstill {
     look();
   }
 
-  /** Goes on from an earlier process's look. */
-  public void recall(long pulsesThen, long clockThen) {
-    pulsesBeforeLook = pulsesThen;
-    lookedAt = clockThen;
-  }
-
   /** Whether the machine has stood still since the last call. */
   public boolean hasHappened(long now) {
     if (now - lookedAt < timing.hello()) {

@@ -98,7 +98,6 @@ public final class RaftRoles implements Transitions {
     this.clock = clock;
     floors = state.floors();
     standstill = new Standstill(timing, host::pulses, clock);
-    state.lastPulse().ifPresent(note -> standstill.recall(note.held(), note.clock()));
     ballots = new Ballots(state, log, host);
     copySource = new CopySource(state, log, reads, host);
     current = unattachedAfter(timing.promise());

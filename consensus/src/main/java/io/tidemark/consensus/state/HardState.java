@@ -245,23 +245,12 @@ public final class HardState {
   }
 
   private List<PeerNote> peerNotes() {
-    return java.util.stream.Stream.concat(
-            java.util.stream.Stream.of(new PeerNote(PULSE, host.pulses(), steppedAt, steppedAt)),
-            boots.all().stream()
-                .filter(
-                    peer ->
-                        !peer.node().equals(settings.self())
-                            && log.membership().isVoter(peer.node()))
-                .limit(WitnessState.MAX_PEERS - 1)
-                .map(lostTime::noteOf))
+    return boots.all().stream()
+        .filter(
+            peer -> !peer.node().equals(settings.self()) && log.membership().isVoter(peer.node()))
+        .limit(WitnessState.MAX_PEERS)
+        .map(lostTime::noteOf)
         .toList();
-  }
-
-  private static final long PULSE = -1;
-
-  /** The last process's reading of the machine's pulse and clock. */
-  public java.util.Optional<PeerNote> lastPulse() {
-    return witnessed.peers().stream().filter(note -> note.boot() == PULSE).findFirst();
   }
 
   public TxId durable() {

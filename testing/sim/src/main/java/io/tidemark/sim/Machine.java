@@ -412,7 +412,6 @@ final class Machine {
     witness = image.witness();
     outdatedWitness = witness;
     clockOffset = image.clockOffset();
-    stoodStillNanos += clock() - image.clock();
   }
 
   /** Goes back as a hypervisor resumes a snapshot: the clock runs on from where it stood then. */
@@ -438,6 +437,7 @@ final class Machine {
       goBackTo(snapshot);
       folder = snapshot.folder();
       logbook = itsLogbook;
+      stoodStillNanos += clock() - snapshot.clock();
       node = process;
       cluster.started(process);
       process.resume();

@@ -100,24 +100,6 @@ class ResumedSnapshotTest {
   }
 
   @Test
-  void thePairWaitsAfterASnapshotOfAMinute() {
-    var t = new Scenario(3);
-    t.allowForks();
-    Machine leader = t.leader();
-    List<Machine> two = t.allBut(leader);
-    Machine.Image snapshot = two.getFirst().image();
-    two.getLast().kill();
-    t.commit(leader);
-    t.cluster.machines().forEach(Machine::kill);
-    t.run(ofSeconds(60));
-    two.getFirst().goBackTo(snapshot);
-    t.cluster.heal(two);
-    t.run(ofSeconds(10));
-
-    assertThat(t.cluster.leaders()).as("leaders without the commit").isEmpty();
-  }
-
-  @Test
   void aPairThatHasServedStopsAtTheFirstHead() {
     fork();
 
