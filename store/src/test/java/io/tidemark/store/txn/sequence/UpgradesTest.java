@@ -429,6 +429,7 @@ class UpgradesTest {
     list(changed);
 
     assertThat(silencedFrom(0)).containsExactly("rows");
+    assertThat(silencedFrom(leftOut - 1)).containsExactly("rows");
     assertThat(silencedFrom(leftOut)).isEmpty();
   }
 

@@ -234,7 +234,7 @@ class ArchiveOwnerIT {
       }
       String takeOver = "tidemark archive take-over --dir new --node east-1 --old-nodes-stopped";
 
-      assertThat(shell.run(takeOver + " --timeout 3").exitCode()).isNotZero();
+      assertThat(shell.run(takeOver + " --timeout 3").exitCode()).isIn(1, 5);
       assertThat(shell.ok(CHECKSUMS)).isEqualTo(before);
     }
   }
