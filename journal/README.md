@@ -168,4 +168,5 @@ independent testers are given.
 | [Changed checks, a fifth review](review-of-changed-checks-fifth.md) | The same for the fixes after those |
 | [Changed checks, a sixth review](review-of-changed-checks-sixth.md) | The same for 0.4.0, and whether the arguments for the open bugs hold |
 | [Changed checks, a seventh review](review-of-changed-checks-seventh.md) | The same for the last fixes of 0.4.0, and which fixes are left to try |
+| [Changed checks, an eighth review](review-of-changed-checks-eighth.md) | The same for the fixes after those |
 | [The figures of release 0.1.0](figures-of-the-first-release.md) | The runs that it published |
