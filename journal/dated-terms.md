@@ -38,4 +38,6 @@ An ID can still be issued again in four cases, in each of which the cluster has 
 - Most wall clocks in reach are as old as the images, or half were fast at an earlier start.
 - The leader and a majority are resumed together with their memory and their clocks, and so hold no election.
 
-In the last two, every input of the nodes is what it was the first time. Only random numbers could differ, and terms must be ordered.
+In the last two, every input of the nodes is what it was the first time. Only random numbers could differ, and terms must be ordered. So no fix is possible for those, and the try with random jumps only lowered the chance. `DatedTermsTest.andOneWhoseWallClocksWentBack` shows one.
+
+The first case has [an unfinished fix](bugs/dated-term-passes-a-recovery.md). Nothing was tried for the second, since a node of 0.3.0 would take the jump for a recovery.

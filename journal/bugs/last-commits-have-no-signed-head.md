@@ -29,6 +29,8 @@ The first fix left two gaps, which the known issues listed.
 | A reader of a feed got its signature up to 150 ms after a page | The page brings it in `signed_head`, unless the stream's last one reaches as far | `HeadsIT.thePageThatShowsACommitBringsItsSignedHead`, and the test after it for HTTPS |
 | A follower said Committed on the leader's word before its own watermark was in that term. It did not yet know the term's epoch, and so could not sign | It waits for that watermark | `SignableRepliesTest` |
 
+Each was seen to fail without its fix.
+
 **Cost.** Most pages are 1,500 bytes longer. After an election, a follower's first answers wait until it hears of the term's first commit. Neither was measured.
 
 ## What is left, and why no fix is possible

@@ -1,6 +1,6 @@
 # A cluster on old images issued an ID again, and a read after that ID lacked its write
 
-Kind: wrong answer. State: fixed.
+Kind: wrong answer. State: fixed, but for [four cases](../dated-terms.md#what-is-left).
 
 **Found by** playing [old disks on a majority](old-disks-on-a-majority.md) on three real nodes of 0.2.0, with copies of the files for the images.
 

@@ -110,4 +110,17 @@ So does a process that is killed before its first step after the return. A runni
 
 A stopped node that counted as rebooted was the failed try above. The switches of the kernel's thread `kcompactd0` were measured as a pulse of the whole machine. They came twice a second, but once in half an hour the thread slept for 32 s, which would have cost a sound node its vote.
 
-**Left to try.** The socket could outlive the process, in a second service or in systemd's store of file descriptors. That would cover only installs that use the new unit file.
+**Failed try: a pulse that outlives the process,** at 26c791418. The witness kept the last reading of the pulse and the clock, and the next process went on from that.
+In the simulator, whose pulse belongs to the machine, a pair then waited after a snapshot of a minute, and `butIfItWasNeverSetBackTheyMustElect` still passed. The known issue still failed, since its snapshot is about a second old.
+
+On a real kernel, nothing kept the count without a process.
+
+| The socket | Found |
+| --- | --- |
+| Closed, whether connected to itself or to another | It sent no more probes, and waited out its last minute |
+| Closed with unread data behind a full window | It was gone at once |
+| Inherited by another process | It counted on, and anybody could read the count |
+
+A node would read a new socket's count after each restart, and so take every stop of over 3.5 s for a reboot, which is the earlier failed try.
+
+**Left untried.** A second service could hold the socket, or systemd's store of file descriptors. A mere child would not do, as systemd and containers end it with the node. That would cover only installs with new unit files, and no snapshot under 3.5 s old.

@@ -1,6 +1,6 @@
 # A head could not show a fork within one term once the log was trimmed
 
-Kind: loss. State: fixed while some node in reach has trimmed that log itself.
+Kind: loss. State: fixed while some node in reach has trimmed that log itself, and open otherwise.
 
 **Found by** a model that read the limits of [signed heads](../signed-heads.md). The simulator shows it.
 
