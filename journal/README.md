@@ -162,6 +162,7 @@ independent testers are given.
 | [What limits the sequencer](sequencer-cost.md) | Keys arrive ready to encode, and old versions are not loaded. That gains a fifth, and the rest is three equal parts |
 | [The rewritten write path on seven machines](peak-on-seven-machines.md) | On noisy machines at 90,000 a second, waits were longer than those of 0.2.0, and no processor time was saved |
 | [What the fixes cost](cost-of-the-fixes.md) | Speed, availability and formats, for all of them together |
+| [Tests without their fixes](tests-without-their-fixes.md) | Fixes that had landed unproven were switched off, and three tests did not notice |
 | [Changed checks, reviewed](review-of-changed-checks.md) | Whether each changed test is as strict as it was |
 | [Changed checks, a third review](review-of-changed-checks-third.md) | The same for the later fixes, and which new tests could fail by chance |
 | [Changed checks, a fourth review](review-of-changed-checks-fourth.md) | The same for further fixes, and where the outside check and the manual differ |
