@@ -83,10 +83,11 @@ final class RestoreSuccession {
               + " revocations, and it stops the old cluster. Restore from it, or give --old-archive-lost");
     }
     Heir heir = Heir.of(config, own);
+    Set<URI> places = new LinkedHashSet<>();
     if (source != null) {
-      parents.add(source);
+      places.add(source);
+      parents.add(takesOver ? heir.placeToSucceed(source) : source);
     }
-    Set<URI> places = new LinkedHashSet<>(parents);
     try {
       var _ = heir.visit(own.url(), Archive::revocations);
       places.add(own.url());
@@ -105,7 +106,10 @@ final class RestoreSuccession {
     places.addAll(parents);
     Hindsight known = Hindsight.NONE;
     for (URI place : places) {
-      known = known.plus(heir.visit(place, archive -> read(archive, configFile, config, signers)));
+      boolean isTaken = takesOver && (parents.contains(place) || place.equals(own.url()));
+      known =
+          known.plus(
+              heir.visit(place, archive -> read(archive, isTaken, configFile, config, signers)));
     }
     return known;
   }
@@ -152,15 +156,16 @@ final class RestoreSuccession {
     }
   }
 
-  private Hindsight read(Archive archive, Path configFile, NodeConfig config, Signers signers)
+  private Hindsight read(
+      Archive archive, boolean isTaken, Path configFile, NodeConfig config, Signers signers)
       throws IOException {
     Succession succession = Succession.of(archive);
-    if (takesOver) {
+    if (isTaken) {
       succession.requireMayTakeOver();
-      if (!oldNodes.areStopped) {
-        new OldNodes(ParentCluster.beside(configFile), config.members())
-            .requireNoneCanRun(succession);
-      }
+    }
+    if (takesOver && !oldNodes.areStopped) {
+      new OldNodes(ParentCluster.beside(configFile), config.members())
+          .requireNoneCanRun(succession);
     }
     Restoration.requireSuccessor(config, succession.highestTermInUse());
     Map<Bytes, Bytes> revoked = archive.revocations();
@@ -199,8 +204,14 @@ final class RestoreSuccession {
             + System.lineSeparator();
       }
       succession.declareReal(term);
+      // If the archive stays where it was, any other place is a copy, which may go on following it.
+      boolean stays = parent.filter(seen -> own.url().equals(seen.url())).isPresent();
       for (URI place : parents) {
-        heir.succeed(place, term, done.restored(), now);
+        if (stays) {
+          heir.succeedInCopy(place, term, done.restored(), now);
+        } else {
+          heir.succeed(place, term, done.restored(), now);
+        }
       }
       return "It has taken the archive over. %s%n"
           .formatted(parentsFault.isEmpty() ? Heir.PARENT_IS_TOLD : parentsFault);

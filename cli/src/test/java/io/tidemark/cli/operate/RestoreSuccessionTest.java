@@ -1,10 +1,19 @@
 package io.tidemark.cli.operate;
 
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.tidemark.api.TxId;
+import io.tidemark.server.archive.Heir;
+import io.tidemark.server.archive.Succession;
 import io.tidemark.server.config.ConfigFile;
+import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.provenance.Signers;
+import io.tidemark.server.transfer.Restoration;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -31,5 +40,77 @@ class RestoreSuccessionTest {
                 succession.check(
                     file, config.withHistory(7, config.archive()), null, Signers.UNKNOWN))
         .withMessageContaining("--old-archive-lost");
+  }
+
+  @Test
+  void aSuccessorThatNeverRanInItsOwnArchiveBarsNoLaterTakeOver(@TempDir Path temp)
+      throws IOException {
+    begin(temp, "A");
+    Path abandoned = takeOver(temp, "first", "A", "B");
+
+    takeOver(temp, "second", "A", "C");
+
+    assertThatIOException()
+        .as("the take-over of the first successor's archive")
+        .isThrownBy(() -> successionAt(temp, "B", abandoned).requireMayTakeOver())
+        .withMessageContaining("has moved to " + place(temp, "C"));
+  }
+
+  @Test
+  void aMirrorThatWasRestoredFromCanBeTakenOverLater(@TempDir Path temp) throws IOException {
+    begin(temp, "A", "M");
+    takeOver(temp, "first", "M", "A");
+
+    Path second = takeOver(temp, "second", "M", "M");
+
+    long firstTerm = ConfigFile.read(second).incarnation();
+    assertThat(successionAt(temp, "M", second).isRecorded(firstTerm)).isTrue();
+  }
+
+  /** Makes the folder of a cluster with its archive in the first place, and a record in each. */
+  private static void begin(Path temp, String... places) throws IOException {
+    var init = new InitCommand();
+    init.folder = temp.resolve("old");
+    init.archive = place(temp, places[0]);
+    init.regions = List.of("a=a.invalid");
+    init.call();
+    for (String name : places) {
+      Files.createDirectories(temp.resolve(name).resolve(clusterIn(temp)));
+      successionAt(temp, name, temp.resolve("old/a-1/node.toml")).declareReal(0);
+    }
+  }
+
+  /** Does a restore's work on the archives, and returns its node's configuration. */
+  private static Path takeOver(Path temp, String folder, String source, String own)
+      throws IOException {
+    var init = new InitCommand();
+    init.folder = temp.resolve(folder);
+    init.from = temp.resolve("old");
+    init.archive = place(temp, own);
+    init.call();
+    Path file = temp.resolve(folder).resolve("a-1/node.toml");
+    NodeConfig config = ConfigFile.read(file);
+    var succession = new RestoreSuccession();
+    succession.takesOver = true;
+    succession.oldNodes.areStopped = true;
+    succession.check(file, config, place(temp, source), Signers.UNKNOWN);
+    var done = new Restoration(new TxId(1, 1), new TxId(config.incarnation(), 2), TxId.ZERO, null);
+    succession.record(file, config, place(temp, source), done);
+    return file;
+  }
+
+  private static Succession successionAt(Path temp, String name, Path configFile)
+      throws IOException {
+    NodeConfig config = ConfigFile.read(configFile);
+    return Succession.of(
+        Heir.of(config, requireNonNull(config.archive())).places().open(place(temp, name)));
+  }
+
+  private static String clusterIn(Path temp) throws IOException {
+    return ConfigFile.read(temp.resolve("old/a-1/node.toml")).cluster();
+  }
+
+  private static URI place(Path temp, String name) {
+    return URI.create("file://" + temp.resolve(name));
   }
 }

@@ -157,7 +157,9 @@ public final class ArchiveRestore {
       String advice =
           succession
               .restoredBy(incarnation)
-              .map("It was restored through %s; give --to that ID, or another"::formatted)
+              .map(
+                  "It was restored through %s; give --to that ID, or another, and the archive that it was restored from"
+                      ::formatted)
               .orElse("Give an earlier incarnation's ID to restore to");
       reach.requireEndAt(TxId.ZERO, advice);
       throw new IOException(

@@ -64,6 +64,25 @@ public record Heir(Places places, URI url) {
   }
 
   /**
+   * Where to record the take-over of a restore from this source. If an earlier successor has left
+   * it for an archive of its own, only the source has the older history, and only that other place
+   * can stop that successor.
+   */
+  public URI placeToSucceed(URI source) throws IOException {
+    if (!visit(source, archive -> Succession.of(archive).leadsToASuccessor())) {
+      return source;
+    }
+    try {
+      return findParent(source);
+    } catch (IOException e) {
+      throw new IOException(
+          "another restore has taken %s over, and its archive cannot be read: %s"
+              .formatted(source, e.getMessage()),
+          e);
+    }
+  }
+
+  /**
    * Records in a parent's archive the take-over that the own archive has, and where the history
    * goes on. It does nothing if the two are one place.
    */
@@ -76,6 +95,15 @@ public record Heir(Places places, URI url) {
         succession.takeOver(firstTerm, restored, wallMillis);
         succession.leaveFor(url);
       }
+    }
+  }
+
+  /** Records it in a copy of the own archive, without marking that as left. */
+  public void succeedInCopy(URI copy, long firstTerm, TxId restored, long wallMillis)
+      throws IOException {
+    Archive archive = places.open(copy);
+    try (var _ = archive.store()) {
+      Succession.of(archive).takeOver(firstTerm, restored, wallMillis);
     }
   }
 }
