@@ -421,11 +421,19 @@ public record Archive(
     put(revocationName(rowKey), row.put(value.array(), 0, value.length()).toArray());
   }
 
-  /** Saves it again if it is damaged or gone. */
+  /**
+   * Saves it again if it is damaged or gone, or if a restore has stored its own under that name.
+   * That happens to the nodes of a cluster whose take-over was undone.
+   */
   void mendRevocation(Bytes rowKey, Bytes value, Consumer<IOException> onDamage)
       throws IOException {
     try {
-      var _ = get(revocationName(rowKey));
+      if (isARestoresOwn(rowIn(contentOf(revocationName(rowKey))))
+          && !isARestoresOwn(Map.entry(rowKey, value))) {
+        putRevocation(rowKey, value);
+      }
+    } catch (RefusedException _) {
+      // A bucket that refuses overwrites keeps the restore's, which every restore applies too.
     } catch (DamagedObjectException e) {
       onDamage.accept(e);
       putRevocation(rowKey, value);

@@ -263,6 +263,16 @@ class RecoveredArchiveTest {
     assertThat(cycleOf(old).revocationKeys(Set.of())).containsOnly("0b", "name/north");
   }
 
+  @Test
+  void butItTakesOneThatAnAdministratorHasRevokedSinceThatRestoreWasUndone() throws IOException {
+    archive.putRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE);
+
+    archive.mendRevocation(Bytes.utf8("0a"), Bytes.utf8("admin"), old.damage::add);
+    archive.mendRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE, old.damage::add);
+
+    assertThat(cycleOf(old).revocationKeys(Set.of())).as("the revocations").containsOnly("0a");
+  }
+
   private ArchivedCluster recovered() {
     ArchivedCluster kept = old.branchAt(cut.seqno(), archive);
     kept.recover();
