@@ -13,6 +13,7 @@ import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.known.KnownIssue;
+import io.tidemark.log.Membership;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -120,7 +121,20 @@ class DatedTermsTest {
 
   @Test
   void whatSuchAClusterGivesUpIsLostThoughItHasElectedALeaderSince() {
-    Scenario s = recovered();
+    assertThatWhatIsGivenUpIsLost(recovered());
+  }
+
+  @Test
+  @KnownIssue(
+      value = "On images from before the upgrade, a commit that recover gives up can be Invalid",
+      failsWith = "Expecting code to raise a throwable")
+  void andAlsoOnImagesFromBeforeTheUpgrade() {
+    var s = new Scenario(Profile.reference(3), 1, Membership.HEADS_PROTOCOL);
+    s.allowForks();
+    assertThatWhatIsGivenUpIsLost(s);
+  }
+
+  private static void assertThatWhatIsGivenUpIsLost(Scenario s) {
     List<Machine> all = s.cluster.machines();
     List<Machine.Image> images = all.stream().map(Machine::image).toList();
     TxId paid = s.commit(s.leader());

@@ -45,6 +45,10 @@ public final class SessionHeads {
   private final Queue<Request> held = new ArrayDeque<>();
 
   private State state = State.PASSED;
+
+  /** Whether the last check that ended passed. Replies still leave while the next one runs. */
+  private boolean hasPassed;
+
   private boolean takesHeads;
   private boolean owesAgreedHead;
   private long number;
@@ -126,7 +130,7 @@ public final class SessionHeads {
         toldUnsigned = unsigned;
       }
     }
-    Signed signed = state == State.PASSED ? heads.given().signed() : null;
+    Signed signed = hasPassed ? heads.given().signed() : null;
     Signed told = toldSigned;
     if (signed != null && !signed.equals(told)) {
       message.setSignedHead(signed.start());
@@ -167,7 +171,8 @@ public final class SessionHeads {
     } else {
       checked.setFailure(Wire.failure(refusal));
     }
-    state = refusal == null ? State.PASSED : State.FAILED;
+    hasPassed = refusal == null;
+    state = hasPassed ? State.PASSED : State.FAILED;
     answer = checked.build();
     for (Request request = held.poll(); request != null; request = held.poll()) {
       budget(request).release(cost(request));

@@ -2,7 +2,9 @@ package io.tidemark.system.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Metadata;
 import io.grpc.stub.MetadataUtils;
 import io.tidemark.admin.Await;
@@ -120,6 +122,37 @@ class HeadsIT {
       signed = header(reply, SIGNED);
       assertThat(head(reply, SIGNED).id()).isGreaterThanOrEqualTo(txid(reply));
     }
+  }
+
+  /** A client shows its heads again at each change of leader, while its writes are under way. */
+  @Test
+  void soDoesOneThatLeavesWhileTheSessionsHeadsAreCheckedAgain() throws Exception {
+    String token = CarriedHead.unsigned(ahead()).token();
+    var session = rig.grpc(rig.leader(), rig.admin()).session();
+    session.write(
+        ClientMessage.newBuilder()
+            .setHeads(ShownHeads.newBuilder().setNumber(1))
+            .addRequests(Request.newBuilder().setWrite(SessionIT.put("notes", "heads", "x")))
+            .build());
+    session.write(
+        ClientMessage.newBuilder()
+            .setHeads(ShownHeads.newBuilder().setNumber(2).addHeads(token))
+            .build());
+    ByteString start = ByteString.EMPTY;
+    ByteString key = ByteString.EMPTY;
+    boolean isRefused = false;
+    ServerMessage message;
+    do {
+      message = session.read();
+      start = message.getSignedHead().isEmpty() ? start : message.getSignedHead();
+      key = message.getHeadKey().isEmpty() ? key : message.getHeadKey();
+      isRefused |= message.getHeadsChecked().hasFailure();
+    } while (message.getRepliesCount() == 0);
+    session.cancel("answered", null);
+
+    assumeFalse(isRefused, "the check ended before the write");
+    assertThat(CarriedHead.signed(Wire.bytes(start.concat(key))).head().id())
+        .isGreaterThanOrEqualTo(Wire.calledCommitted(message.getReplies(0)));
   }
 
   @Test
