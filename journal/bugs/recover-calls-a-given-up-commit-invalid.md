@@ -1,6 +1,6 @@
 # `recover` called a commit that it gave up Invalid
 
-Kind: wrong answer. State: fixed for a cluster that was once recovered or restored.
+Kind: wrong answer. State: fixed for a cluster that was once recovered or restored, and open for images from before the upgrade.
 
 **Found by** an independent tester (a model), on real nodes.
 
@@ -15,3 +15,6 @@ Kind: wrong answer. State: fixed for a cluster that was once recovered or restor
 **Test.** `DatedTermsTest.whatSuchAClusterGivesUpIsLostThoughItHasElectedALeaderSince`.
 
 **Cost.** After such a recovery, IDs that became Invalid since the earlier one get `LOST` too, even if no node went back.
+
+**What stays open.** A second independent tester (a model) showed the same on real nodes at ca14e2907, with images from before the upgrade from 0.3.0. Their elections are not dated either. `DatedTermsTest.andAlsoOnImagesFromBeforeTheUpgrade` is the known issue.
+No fix has been tried. The one that is left is to reach back also if the log's own last term is undated. That has the cost above for every cluster whose majority has never restarted.
