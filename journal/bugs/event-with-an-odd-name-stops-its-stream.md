@@ -12,8 +12,10 @@ Kind: stall. State: fixed.
 
 **A wrong guess.** A parser of characters was expected to take half a pair. It refuses that too.
 
+**The first fix was too narrow.** Another tester (a model) stopped a stream with a map of 1,000 pairs of accounts. The parser of bytes keeps a table of names, and takes many collisions in it for an attack. Each byte is now parsed as one character, with no such table.
+
 **The same mistake elsewhere.** `NumbersAsStrings` had lifted the limits, but also refused half a pair, in an event or a result. It now adds its quotes in the same way.
 
-**Test.** `EventFieldsTest.anyNameThatCanBeWrittenIsPassedOn` and `NumbersAsStringsTest.onlyTheNumbersChangeWhateverTheNamesAre`.
+**Test.** `EventFieldsTest.anyNameThatCanBeWrittenIsPassedOn`, `andSoAreManyNamesThatAreAlike` and `NumbersAsStringsTest.onlyTheNumbersChangeWhateverTheNamesAre`.
 
 **Cost.** An event is copied twice before it is parsed. That was not timed.

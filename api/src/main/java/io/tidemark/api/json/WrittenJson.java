@@ -9,9 +9,13 @@ import java.io.IOException;
 
 /** Finds the tokens in JSON that the node has written, so that it can add to those very bytes. */
 public final class WrittenJson {
-  /** It has been accepted as it is, so none of the limits on a request's JSON apply. */
+  /**
+   * It has been accepted as it is, so none of the limits on a request's JSON apply. Nor is there a
+   * table of names, which refuses many that are alike.
+   */
   private static final JsonFactory UNLIMITED =
       JsonFactory.builder()
+          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
@@ -29,12 +33,11 @@ public final class WrittenJson {
    */
   public static JsonParser tokensOf(byte[] json) throws IOException {
     String masked = new String(json, ISO_8859_1).replace("\\uD", "\\uE").replace("\\ud", "\\ue");
-    // A copy, as one factory's parsers share a table of all the field names that they have met.
-    return UNLIMITED.copy().createParser(masked.getBytes(ISO_8859_1));
+    return UNLIMITED.createParser(masked.toCharArray()); // One character for each byte.
   }
 
   /** Where the parser's token starts. */
   public static int offsetOf(JsonParser tokens) {
-    return (int) tokens.currentTokenLocation().getByteOffset();
+    return (int) tokens.currentTokenLocation().getCharOffset();
   }
 }

@@ -1,11 +1,13 @@
 package io.tidemark.replica.tail;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EventFieldsTest {
@@ -30,6 +32,17 @@ class EventFieldsTest {
       assertThat(renamed("{'a':%s,'type':1}".formatted(inner)))
           .isEqualTo("{'a':%s,'type_':1}".formatted(inner));
     }
+  }
+
+  @Test
+  void andSoAreManyNamesThatAreAlike() {
+    String many =
+        IntStream.range(0, 10_000)
+            .mapToObj(i -> "'north/acct-%05d>south/acct-%05d':'é'".formatted(i / 100, i % 100))
+            .collect(joining(","));
+
+    assertThat(renamed("{'type':1,%s, 'txid' :2}".formatted(many)))
+        .isEqualTo("{'type_':1,%s, 'txid_' :2}".formatted(many));
   }
 
   private static String renamed(String json) {
