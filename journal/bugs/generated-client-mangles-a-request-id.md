@@ -20,6 +20,7 @@ Over HTTP/1.1, a question mark in an `Idempotency-Key` is refused. That holds fo
 HTTP/2, gRPC and URLs still take a question mark. Over HTTP/2 the JDK sends Latin-1, which was refused already.
 
 A payment that release 0.3.0 ran as `M?ller-17` could still be called absent or cancelled as `Müller-17`, or run again. So that spelling joins those which `RequestSpelling` looks for before it calls an ID new.
+At first that held only for Latin-1 letters, since the JDK refuses others. Another tester (a model) paid twice with Apache's client, which sends `Łukasz` as `?ukasz`. It now holds for all text.
 
 ## What was tried and weighed
 
@@ -29,7 +30,7 @@ Carrying the ID in the query, which generators encode properly, would not help t
 
 ## The cost
 
-A program that speaks only HTTP/1.1 must drop question marks from its new IDs. A new ID with Latin-1 letters costs one more look-up, and is refused if its twin with question marks has run.
+A program that speaks only HTTP/1.1 must drop question marks from its new IDs. A new ID whose text is not ASCII costs one more look-up, and is refused if its twin with question marks has run.
 
 ## The tests
 

@@ -1,7 +1,6 @@
 package io.tidemark.store.txn.request;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Utf8;
@@ -54,7 +53,7 @@ public final class RequestSpelling {
   /**
    * Keeps an ID from running, or being called absent or cancelled, if it ran in a spelling that
    * release 0.2.0 took in a header: in double quotes, in Latin-1, or both. Release 0.3.0 also took
-   * the question marks that the JDK's client sends for such letters.
+   * the question marks that some Java clients send for letters that are not ASCII.
    */
   public static void requireNoHeaderTwin(
       Principal caller, Bytes id, Snapshot snapshot, ErrorCode code) {
@@ -63,7 +62,9 @@ public final class RequestSpelling {
     if (!latin1.equals(id)) {
       requireAbsent(caller, latin1, "in Latin-1", snapshot, code);
       requireAbsent(caller, quoted(latin1), "in Latin-1 and double quotes", snapshot, code);
-      Bytes marked = Bytes.wrap(id.asUtf8().getBytes(US_ASCII));
+    }
+    if (!CharMatcher.ascii().matchesAllOf(id.asUtf8()) && isText(id)) {
+      Bytes marked = Bytes.utf8(CharMatcher.ascii().negate().replaceFrom(id.asUtf8(), '?'));
       requireAbsent(caller, marked, "with ? for each letter that is not ASCII", snapshot, code);
     }
   }
