@@ -259,9 +259,9 @@ public final class Catalog implements Catalogs {
     return hasSameVersion(procedureOwners.get(procedure), other);
   }
 
-  /** Whether both have the table, from one version of its application. */
+  /** Whether both have one version of the table's application, if it has any. */
   public boolean hasSameCodeForTable(String table, Catalog other) {
-    return hasSameVersion(tableOwners.get(table), other);
+    return !tableOwners.containsKey(table) || hasSameVersion(tableOwners.get(table), other);
   }
 
   private boolean hasSameVersion(@Nullable String owner, Catalog other) {

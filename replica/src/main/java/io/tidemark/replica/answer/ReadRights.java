@@ -23,6 +23,7 @@ import io.tidemark.store.txn.execute.KeyCheck;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -206,8 +207,8 @@ public final class ReadRights implements Reader, AutoCloseable {
   public Reader agreed() {
     return new Rights() {
       @Override
-      public boolean hasCommittedCode(String procedure, Catalog ofRun) {
-        return uncommitted == null || ofRun.hasSameCode(procedure, catalog().latest());
+      public boolean hasCommittedCode(Predicate<Catalog> hasTheRunsCode) {
+        return uncommitted == null || hasTheRunsCode.test(catalog().latest());
       }
 
       @Override

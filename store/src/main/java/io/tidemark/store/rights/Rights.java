@@ -13,6 +13,7 @@ import io.tidemark.store.Catalog;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What {@link Reader#rights} gives, where each look-up must hold in more than one version. */
@@ -26,8 +27,8 @@ public abstract class Rights implements Reader {
         "the rights of %s are being changed; try again".formatted(caller.name()));
   }
 
-  /** Whether the run's catalog has the procedure from a version whose activation is Committed. */
-  public abstract boolean hasCommittedCode(String procedure, Catalog ofRun);
+  /** Whether a run's code is Committed. The test gets the watermark's catalog, if that may differ. */
+  public abstract boolean hasCommittedCode(Predicate<Catalog> hasTheRunsCode);
 
   /** Makes the look-up, and throws if the versions differ on it. */
   protected abstract <T> T agreed(Function<Reader, T> lookUp);

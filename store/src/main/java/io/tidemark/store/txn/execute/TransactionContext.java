@@ -58,6 +58,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -213,13 +214,17 @@ final class TransactionContext implements StoredTransaction {
   /** A procedure's code decides what it shows, so code that may yet be undone answers no member. */
   Procedure<?> procedure(String name) {
     Procedure<?> procedure = catalog().procedure(name);
-    if (!caller().readsEverything()
-        && rights() instanceof Rights ofClient
-        && !ofClient.hasCommittedCode(name, catalog())) {
+    if (isOnlyPending(committed -> catalog().hasSameCode(name, committed))) {
       throw TidemarkException.unavailable(
           "a new version of procedure %s is being activated; try again".formatted(name));
     }
     return procedure;
+  }
+
+  private boolean isOnlyPending(Predicate<Catalog> hasTheRunsCode) {
+    return !caller().readsEverything()
+        && rights() instanceof Rights ofClient
+        && !ofClient.hasCommittedCode(hasTheRunsCode);
   }
 
   @Override
@@ -401,6 +406,11 @@ final class TransactionContext implements StoredTransaction {
   public List<Row> scanIndex(
       Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
     try {
+      // The table may be another application's, whose extractor decides what the index shows.
+      if (isOnlyPending(committed -> catalog().hasSameCodeForTable(table.name(), committed))) {
+        throw TidemarkException.unavailable(
+            "a new version of index %s is being activated; try again".formatted(index.name()));
+      }
       return leave(
           checked(
               table,
@@ -938,9 +948,9 @@ final class TransactionContext implements StoredTransaction {
   /** A client is told its result while that is Pending, so no right that may be undone counts. */
   private final class CommittedRights extends Rights {
     @Override
-    public boolean hasCommittedCode(String procedure, Catalog ofRun) {
+    public boolean hasCommittedCode(Predicate<Catalog> hasTheRunsCode) {
       return !snapshot.mayHavePendingSettings()
-          || ofRun.hasSameCode(procedure, reads.time(() -> catalogs.at(snapshot.committedPart())));
+          || hasTheRunsCode.test(reads.time(() -> catalogs.at(snapshot.committedPart())));
     }
 
     @Override
