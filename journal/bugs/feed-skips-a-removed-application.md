@@ -25,6 +25,9 @@ Each change by this release also writes a mark with the same version, so a deplo
 **A second failed try.** Commit 83b3529a asked every jar that the state or the node still had. Nothing in the state says when a jar was active, so an independent tester (a model) saw sound streams stop: after the type had ended, and for a jar that 0.3.0 had refused. And once the jar was gone, events were still skipped.
 That was called incurable, since such a state cannot be told from one whose table never made events. It is true of the state, and not of the log.
 
+**What the search broke.** A tester (a model) deleted a chunk of the archive between a reader and the last deployment. The search failed there, so the reader lost the events before the hole too. A hole now counts as a change to an unknown version, and the search goes on behind it. `UpgradesTest.andAlsoIfItWasLeftOutInAHoleOfTheLog` has that rule.
+The same tester showed a sound stream that stops behind a removal whose version the log no longer names. That is a [known issue](../../docs/known-issues.md#open-bugs), and no cure was tried. Asking all jars that are left would skip events again if one is gone, and the state cannot prove that none is: it keeps no jar of over 48 MiB, and none of 0.2.0.
+
 **Not taken.** A write in the log often has the value that it replaced, which would spare the search backwards. It lacks that value if the row was written shortly before, or changed much.
 
 **Test.** `UpgradesTest.aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing`, `andAlsoOnceItsJarIsGone` and `aVersionThatWasNeverActiveLeavesNothingOut`, which were known issues, and `andAlsoIfTheLogNoLongerNamesItsVersion`. `UpgradedEventsIT` starts from a real node of 0.3.0. `OldRowsIT.anEventIsNotSkippedWhileItsTypeIsLeftOut`, `aFeedOfAllTablesStopsBeforeARowThatIsLeftOut` and `whatIsLeftOutStopsNobodyWhoCouldNotHaveSeenIt`, and `UpgradesTest.anEmptyTableThatAnEarlierReleaseGaveUpIsNotTakenForAnotherApplications`.

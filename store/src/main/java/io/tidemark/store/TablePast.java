@@ -56,14 +56,18 @@ public final class TablePast {
    * state, so only the log says which version was active when.
    */
   public interface Unmarked {
-    /** A write of the application's deployment, and whether its transaction declared tables. */
-    record Change(long seqno, Bytes deployment, boolean declares) {}
+    /**
+     * A write of the application's deployment, and whether its transaction declared tables.
+     *
+     * @param deployment null at the end of a stretch that neither the log nor the archive has
+     */
+    record Change(long seqno, @Nullable Bytes deployment, boolean declares) {}
 
     /** The last change of that time. */
     long throughSeqno();
 
     /**
-     * Whether the changes show which version was active at a sequence number.
+     * Whether earlier changes could add nothing about the version at a sequence number.
      *
      * @param changes in order, with none missing from the first, or from that number, to the last
      */

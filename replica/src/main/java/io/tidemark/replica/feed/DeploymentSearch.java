@@ -49,19 +49,8 @@ final class DeploymentSearch {
         || past.showVersionAt(seqno, found.of(application, seqno, past.throughSeqno()))) {
       return completedFuture(true);
     }
-    long from = Math.max(0, seqno - distance);
-    return searchAfter(from)
-        .exceptionallyCompose(thrown -> searchWhatIsLeft(from, thrown))
-        .thenCompose(isWhole -> isWhole ? lookBack(seqno, 2 * distance) : completedFuture(false));
-  }
-
-  private CompletableFuture<Boolean> searchWhatIsLeft(long from, Throwable thrown) {
-    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
-    return cause instanceof TidemarkException error
-            && error.code() == ErrorCode.TOO_OLD
-            && error.version().orElse(TxId.ZERO).seqno() > from
-        ? searchAfter(error.version().orElseThrow().seqno()).thenApply(_ -> false)
-        : failedFuture(thrown);
+    return searchAfter(Math.max(0, seqno - distance))
+        .thenCompose(_ -> lookBack(seqno, 2 * distance));
   }
 
   /** Completes with true once nothing between there and the last unmarked change is unsearched. */
@@ -83,8 +72,23 @@ final class DeploymentSearch {
               found.add(afterSeqno, read.spans());
               return read.spans().isEmpty();
             })
+        .exceptionallyCompose(thrown -> passOverHole(afterSeqno, thrown))
         .thenCompose(
             isStuck ->
                 isStuck ? host.after(Feed.RETRY).thenApply(_ -> true) : completedFuture(true));
+  }
+
+  /** The stream has what comes before a hole, and says by itself when it gets there. */
+  private CompletableFuture<Boolean> passOverHole(long afterSeqno, Throwable thrown) {
+    Throwable cause = thrown instanceof CompletionException ? thrown.getCause() : thrown;
+    long endSeqno =
+        cause instanceof TidemarkException error && error.code() == ErrorCode.TOO_OLD
+            ? error.version().orElse(TxId.ZERO).seqno()
+            : 0;
+    if (endSeqno <= afterSeqno) {
+      return failedFuture(thrown);
+    }
+    found.addHole(afterSeqno, Math.min(endSeqno, past.throughSeqno()));
+    return completedFuture(false);
   }
 }

@@ -35,6 +35,9 @@ final class LoggedDeployments {
 
   private final Map<Bytes, NavigableMap<Long, Change>> byApplication = new HashMap<>();
 
+  /** The ends of the stretches that neither the log nor the archive has. */
+  private final NavigableMap<Long, Change> holes = new TreeMap<>();
+
   /** The first sequence number in the stretch after which the search has yet to go on. */
   synchronized Optional<Long> firstGap(long afterSeqno, long throughSeqno) {
     return afterSeqno >= throughSeqno
@@ -67,17 +70,20 @@ final class LoggedDeployments {
     }
   }
 
+  synchronized void addHole(long afterSeqno, long throughSeqno) {
+    holes.put(throughSeqno, new Change(throughSeqno, null, false));
+    searched.add(Range.closedOpen(afterSeqno, throughSeqno));
+  }
+
   /** The changes in a stretch that is not empty, and before it as far as the search has no gap. */
   synchronized List<Change> of(String application, long afterSeqno, long throughSeqno) {
     Range<Long> known = searched.rangeContaining(afterSeqno);
     if (known == null || known.upperEndpoint() < throughSeqno) {
       throw stillSearching(application);
     }
-    return List.copyOf(
-        byApplication
-            .getOrDefault(Bytes.utf8(application), new TreeMap<>())
-            .subMap(known.lowerEndpoint(), false, throughSeqno, true)
-            .values());
+    NavigableMap<Long, Change> all = new TreeMap<>(holes);
+    all.putAll(byApplication.getOrDefault(Bytes.utf8(application), new TreeMap<>()));
+    return List.copyOf(all.subMap(known.lowerEndpoint(), false, throughSeqno, true).values());
   }
 
   static TidemarkException stillSearching(String application) {

@@ -1,5 +1,6 @@
 package io.tidemark.store.app;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.store.TablePast;
 import io.tidemark.store.TablePast.Unmarked;
@@ -69,11 +70,11 @@ final class UnmarkedEvents {
     @Override
     public List<TablePast.Former> silencedAfter(long seqno, List<Change> changes) {
       List<TablePast.Former> silenced = new ArrayList<>();
-      Deployment before = null;
+      Deployment before = unknown;
       for (Change change : changes) {
-        Deployment after = decode(change);
-        if (before == null) {
-          before = mayChangeVersion(change) ? unknown : after;
+        Deployment after = change.deployment() == null ? unknown : decode(change.deployment());
+        if (before.equals(unknown) && !mayChangeVersion(change)) {
+          before = after;
         }
         if (change.seqno() > seqno && !before.active().equals(after.active())) {
           List<String> kept = Objects.requireNonNullElse(withEvents(after), List.of());
@@ -98,14 +99,17 @@ final class UnmarkedEvents {
 
   /** An activation declares the version's tables, and a removal leaves it with none. */
   private static boolean mayChangeVersion(Unmarked.Change change) {
-    Deployment after = decode(change);
+    if (change.deployment() == null) {
+      return true;
+    }
+    Deployment after = decode(change.deployment());
     return after.next() == null
         && after.refused() == null
         && (change.declares() || after.tables().isEmpty());
   }
 
-  private static Deployment decode(Unmarked.Change change) {
-    return Json.readStored(change.deployment(), Deployment.class);
+  private static Deployment decode(Bytes row) {
+    return Json.readStored(row, Deployment.class);
   }
 
   private @Nullable List<String> load(Version version) {

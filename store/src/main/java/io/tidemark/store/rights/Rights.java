@@ -27,7 +27,9 @@ public abstract class Rights implements Reader {
         "the rights of %s are being changed; try again".formatted(caller.name()));
   }
 
-  /** Whether a run's code is Committed. The test gets the watermark's catalog, if that may differ. */
+  /**
+   * Whether a run's code is Committed. The test gets the watermark's catalog, if that may differ.
+   */
   public abstract boolean hasCommittedCode(Predicate<Catalog> hasTheRunsCode);
 
   /** Makes the look-up, and throws if the versions differ on it. */

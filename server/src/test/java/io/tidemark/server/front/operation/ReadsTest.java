@@ -182,12 +182,15 @@ class ReadsTest {
     Table table = listed(ReadRule.OWNER);
     Procedure<?> list =
         Procedure.query(
-            "list", None.class, (tx, _) -> tx.lookup(table, table.indexes().getFirst(), BUSY, 9).size());
+            "list",
+            None.class,
+            (tx, _) -> tx.lookup(table, table.indexes().getFirst(), BUSY, 9).size());
     var outer = new App("outer", List.of(), List.of(list));
     var changed =
         new Upgrade(
             Catalog.of(List.of(outer, new App("app", List.of(table), List.of()))),
-            Catalog.of(List.of(outer, new App("app", List.of(listed(ReadRule.OWNER)), List.of(ASK)))));
+            Catalog.of(
+                List.of(outer, new App("app", List.of(listed(ReadRule.OWNER)), List.of(ASK)))));
 
     assertFails(ErrorCode.UNAVAILABLE, () -> ask(NORTH, "list", changed, ACTIVATION, BEFORE));
     assertThat(ask(NORTH, "list", changed, ACTIVATION, ACTIVATION)).isEqualTo("1");

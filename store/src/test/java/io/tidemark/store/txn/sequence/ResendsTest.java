@@ -365,7 +365,9 @@ class ResendsTest {
             "Müller-2",
             "\"Müller-2\"",
             "Müller-3",
-            "M?ller-3", "Łukasz-4", "?ukasz-4")
+            "M?ller-3",
+            "Łukasz-4",
+            "?ukasz-4")
         .forEach(
             (id, header) -> {
               TxId ran =

@@ -462,6 +462,45 @@ class UpgradesTest {
   }
 
   @Test
+  void andAlsoIfItWasLeftOutInAHoleOfTheLog() {
+    listVersionWithEvents();
+    long beforeHole = leader.store.head().seqno();
+    list(bare);
+    long afterHole = leader.store.head().seqno();
+    list(v1);
+    deleteMarks();
+    list(changed);
+    TablePast.Unmarked past = catalogs.latest().past().unmarkedAfter("app", 0).orElseThrow();
+    List<TablePast.Unmarked.Change> changes = changesIn(past, 0);
+    changes.replaceAll(
+        each ->
+            each.seqno() > beforeHole && each.seqno() <= afterHole
+                ? new TablePast.Unmarked.Change(afterHole, null, false)
+                : each);
+
+    assertThat(past.silencedAfter(0, changes))
+        .extracting(TablePast.Former::throughSeqno)
+        .containsExactly(afterHole);
+    assertThat(past.silencedAfter(afterHole, changes)).isEmpty();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A version that the log no longer names may have made any event",
+      failsWith = "the types of a jar that made none")
+  void aRemovalUnderAnEarlierReleaseLeavesOutOnlyWhatWasMade() {
+    list(bare);
+    long active = leader.store.head().seqno();
+    list(Deployment.NONE);
+    list(bare);
+    deleteMarks();
+
+    list(v1);
+
+    assertThat(silencedFrom(active)).as("the types of a jar that made none").isEmpty();
+  }
+
+  @Test
   void aVersionThatWasNeverActiveLeavesNothingOut() {
     versionWithEvents();
     list(bare);
