@@ -406,6 +406,7 @@ final class TransactionContext implements StoredTransaction {
   public List<Row> scanIndex(
       Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
     try {
+      requireUsable();
       // The table may be another application's, whose extractor decides what the index shows.
       if (isOnlyPending(committed -> catalog().hasSameCodeForTable(table.name(), committed))) {
         throw TidemarkException.unavailable(
