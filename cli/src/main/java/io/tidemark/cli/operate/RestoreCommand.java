@@ -261,9 +261,12 @@ public final class RestoreCommand implements Callable<Integer> {
     try (var _ = source.store();
         var helpers = Executors.newCachedThreadPool()) {
       ArchiveRestore restore = plan(source.checkedBy(signers(config)));
+      PrintWriter err = requireNonNull(spec).commandLine().getErr();
+      if (!takesGivenUp) {
+        succession.compareHistories(restore.end(), Heir.of(config, own), err);
+      }
       if (to == null) {
-        PrintWriter err = requireNonNull(spec).commandLine().getErr();
-        succession.compareEnds(restore, Heir.of(config, own), url, incarnation, err);
+        succession.compareEnds(restore.end(), Heir.of(config, own), incarnation, err);
       }
       if (retiresDamaged) {
         restore.goWithoutLostRecord();

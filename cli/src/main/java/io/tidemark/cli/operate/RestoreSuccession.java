@@ -1,6 +1,5 @@
 package io.tidemark.cli.operate;
 
-import com.google.common.collect.Sets;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.server.archive.Archive;
@@ -58,6 +57,9 @@ final class RestoreSuccession {
   /** The places of the parent's archive that have been reached. */
   private final Set<URI> parents = new LinkedHashSet<>();
 
+  /** All places that have been read, but for the one that is restored from. */
+  private final Set<URI> others = new LinkedHashSet<>();
+
   /** Empty unless the parent's archive is out of reach. */
   private String parentsFault = "";
 
@@ -104,6 +106,7 @@ final class RestoreSuccession {
       findParent(heir, parent.url(), needsParent);
     }
     places.addAll(parents);
+    places.stream().filter(place -> !place.equals(source)).forEach(others::add);
     Hindsight known = Hindsight.NONE;
     for (URI place : places) {
       boolean isTaken = takesOver && (parents.contains(place) || place.equals(own.url()));
@@ -114,35 +117,57 @@ final class RestoreSuccession {
     return known;
   }
 
-  /**
-   * Refuses to take over from the end of a copy, if the old cluster's own archive goes further. A
-   * rehearsal is only warned, since a copy always lags while that cluster runs.
-   */
-  void compareEnds(
-      ArchiveRestore restore, Heir heir, URI source, @Nullable Long incarnation, PrintWriter err)
+  /** Objects to a restore to the end of a copy, if the old cluster's archive goes further. */
+  void compareEnds(TxId end, Heir heir, @Nullable Long incarnation, PrintWriter err)
       throws IOException {
-    for (URI place : Sets.difference(parents, Set.of(source))) {
+    for (URI place : others) {
+      TxId further;
       try {
-        TxId further = heir.visit(place, archive -> ArchiveRestore.endIn(archive, incarnation));
-        if (further.compareTo(restore.end()) > 0) {
-          throw new IOException(
-              ("the old cluster's archive %s reaches %s, and this one ends at %s. Restore from"
-                      + " there. To do without the rest, restore to %3$s")
-                  .formatted(place, further, restore.end()));
-        }
+        further = heir.visit(place, archive -> ArchiveRestore.endIn(archive, incarnation));
       } catch (IOException e) {
-        if (takesOver) {
-          throw e;
-        }
-        err.println("Warning: " + e.getMessage());
+        object("the end of %s cannot be read: %s".formatted(place, e.getMessage()), err);
+        continue;
+      }
+      if (further.compareTo(end) > 0) {
+        object(
+            ("the old cluster's archive %s reaches %s, and this one ends at %s. Restore from"
+                    + " there. To do without the rest, restore to %3$s")
+                .formatted(place, further, end),
+            err);
       }
     }
+  }
+
+  /** Objects to a restore from a copy that has missed the recovery which gave its last ID up. */
+  void compareHistories(TxId end, Heir heir, PrintWriter err) throws IOException {
+    for (URI place : others) {
+      if (heir.visit(place, archive -> ArchiveRestore.showsGivenUp(archive, end))) {
+        object(
+            ("the old cluster's archive %s shows that a recovery gave up %s. Restore from there."
+                    + " To restore that history all the same, give --to an ID and --given-up")
+                .formatted(place, end),
+            err);
+      }
+    }
+  }
+
+  /** A rehearsal is only warned, since a copy always lags while the old cluster runs. */
+  private void object(String objection, PrintWriter err) throws IOException {
+    if (takesOver) {
+      throw new IOException(objection);
+    }
+    err.println("Warning: " + objection);
   }
 
   private void findParent(Heir heir, URI lastKnown, boolean isNeeded) throws IOException {
     try {
       URI place = heir.findParent(lastKnown);
       var _ = heir.visit(place, Archive::revocations);
+      if (isOldArchiveLost) {
+        // A place that can be listed, and whose log cannot be read, is lost too.
+        var _ = heir.visit(place, archive -> Succession.of(archive).highestTerm());
+        var _ = heir.visit(place, archive -> ArchiveRestore.endIn(archive, null));
+      }
       parents.add(place);
     } catch (IOException e) {
       if (isNeeded) {

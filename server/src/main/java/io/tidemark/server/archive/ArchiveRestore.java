@@ -26,6 +26,15 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveRestore {
   private static final int READ_BYTES = 8 << 20;
 
+  /** The archive has an ID only in a history that a recovery gave up. */
+  private static final class GivenUpException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    GivenUpException(String message) {
+      super(message);
+    }
+  }
+
   private final Archive archive;
   private final ArchivedLog log;
   private final TermHistory terms;
@@ -60,7 +69,7 @@ public final class ArchiveRestore {
           archive.in(last).lastReadableChunk().map(LogChunk::terms).orElse(restore.terms);
       Epochs.Recovery recovery = epochs.thatGaveUp(part, id, kept).orElse(null);
       if (recovery != null) {
-        throw new IOException(
+        throw new GivenUpException(
             ("the archive has %s only in the history that was given up by the recovery of term %d. To"
                     + " restore that history all the same, add --given-up")
                 .formatted(id, recovery.term()));
@@ -69,7 +78,17 @@ public final class ArchiveRestore {
     return restore;
   }
 
-  /** The same, in whichever history has the ID. */
+  /** Whether a place shows that a recovery gave an ID up. One that lacks the ID does not. */
+  public static boolean showsGivenUp(Archive place, TxId id) {
+    try {
+      var _ = to(place, id);
+      return false;
+    } catch (IOException e) {
+      return e instanceof GivenUpException;
+    }
+  }
+
+  /** To a Committed ID, in whichever history has it. */
   public static ArchiveRestore toEvenIfGivenUp(Archive archive, TxId id) throws IOException {
     var log = new ArchivedLog(archive, _ -> {});
     ArchivedLog.Found found = chunkWithTermsOf(id, log).orElse(null);

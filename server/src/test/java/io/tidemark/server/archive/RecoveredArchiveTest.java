@@ -62,6 +62,16 @@ class RecoveredArchiveTest {
   }
 
   @Test
+  void theArchiveTellsARestoreFromACopyWhatWasGivenUp() throws IOException {
+    TxId lost = commit(old);
+    commit(recovered());
+
+    assertThat(ArchiveRestore.showsGivenUp(archive, lost)).isTrue();
+    assertThat(ArchiveRestore.showsGivenUp(archive, cut)).isFalse();
+    assertThat(ArchiveRestore.showsGivenUp(archive, new TxId(lost.term(), 1_000_000))).isFalse();
+  }
+
+  @Test
   void aNodeThatWasGivenUpWritesNothingAndIsShownTheNewEpoch() throws IOException {
     old.commit();
     ArchivedCluster kept = recovered();

@@ -31,6 +31,11 @@ class RestoreFromCopyIT {
             "tidemark init --dir %s --from old east=127.0.0.1:%d"
                 .formatted(cluster, Ports.find(3)));
       }
+      for (String place : new String[] {"renamed", "copy"}) {
+        shell.ok(
+            "tidemark init --dir to-%s --from old --archive %s east=127.0.0.1:%d"
+                .formatted(place, folder.resolve(place).toUri(), Ports.find(3)));
+      }
       shell.eventually("sh -c 'rm -rf copy; cp -r archive copy && echo COPIED'", "COPIED");
       shell.ok("tidemark put --dir old notes k second");
       shell.ok("tidemark archive sync --dir old --wait 200");
@@ -43,6 +48,24 @@ class RestoreFromCopyIT {
     var refused = shell.run(restore.formatted("real", folder.resolve("copy").toUri()) + takeOver);
     assertThat(refused.exitCode()).as(refused.output()).isOne();
     assertThat(refused.output()).contains("Restore from there");
+
+    shell.ok("mv archive renamed");
+    assertThat(
+            shell
+                .run(restore.formatted("to-renamed", folder.resolve("copy").toUri()) + takeOver)
+                .output())
+        .as("with the archive under the new cluster's own URL")
+        .contains("Restore from there");
+    shell.ok("mv renamed archive");
+
+    shell.ok("cp -r archive sound");
+    // A link to itself cannot be read, even by root.
+    shell.ok("find archive -path '*/log*' -type f -exec sh -c 'rm $0; ln -s $PWD/$0 $0' {} ';'");
+    String fromCopy = restore.formatted("to-copy", folder.resolve("copy").toUri()) + takeOver;
+    assertThat(shell.run(fromCopy).exitCode()).as("beside an unreadable archive").isOne();
+    assertThat(shell.ok(fromCopy + " --old-archive-lost")).contains("taken the archive over");
+
+    shell.ok("sh -c 'rm -r archive; mv sound archive'");
     assertThat(shell.ok(restore.formatted("real", folder.resolve("archive").toUri()) + takeOver))
         .contains("taken the archive over")
         .doesNotContain("Warning");
