@@ -2,7 +2,7 @@
 
 Kind: security. State: fixed, unless the bucket refuses overwrites.
 
-**Found by** a model that read the code. It was shown in a unit test, and not on real nodes.
+**Found by** a model that read the code. An independent tester (a model) then showed it on real nodes, where it also let an image of a removed machine answer for the old cluster in a take-over.
 
 **How it showed.** A restore revokes its parent's nodes, and those objects stay in the archive when its take-over is undone. If the parent then revoked one of its nodes in earnest, the archive still had only the restore's object. Recoveries, take-overs and the check of a backup's signer [pass over those](undone-take-over-shuts-a-member-out.md).
 

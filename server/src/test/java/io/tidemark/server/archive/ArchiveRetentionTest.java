@@ -78,6 +78,22 @@ class ArchiveRetentionTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "a lasting step of all clocks makes log that the archive lacks count as given up",
+      failsWith = "what counts as given up")
+  void norDoesThatExcuseAHoleInLogThatIsStillKept() throws IOException {
+    commitUntilThereAreCopies(2);
+    cluster.runFor(15);
+    cluster.unrunMillis = Duration.ofDays(60).toMillis();
+    cluster.millis += cluster.unrunMillis;
+    commitUntilThereAreCopies(3);
+
+    assertThat(cluster.retention().givenUpThrough(cluster.terms()))
+        .as("what counts as given up")
+        .isZero();
+  }
+
+  @Test
   void theTimeThatANodeHasRunAddsUpAcrossRestartsWithinOnePart() {
     var notes = cluster.nodes.getFirst().notes;
     var nanos = new AtomicLong();
