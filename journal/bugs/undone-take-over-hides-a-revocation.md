@@ -12,4 +12,4 @@ Kind: security. State: fixed, unless the bucket refuses overwrites.
 
 **Test.** `RecoveredArchiveTest.butItTakesOneThatAnAdministratorHasRevokedSinceThatRestoreWasUndone`.
 
-**What is left.** `cert revoke` can return up to a minute before the object is replaced. A bucket that refuses overwrites keeps the restore's object.
+**What is left.** `cert revoke` can return up to a minute before the object is replaced. A bucket that refuses overwrites keeps the restore's object (`andAlsoInABucketThatRefusesOverwrites`, which is expected to fail). Nothing was tried for that, as it needs a second name for the object, and so a new format.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
@@ -279,6 +280,19 @@ class RecoveredArchiveTest {
 
     archive.mendRevocation(Bytes.utf8("0a"), Bytes.utf8("admin"), old.damage::add);
     archive.mendRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE, old.damage::add);
+
+    assertThat(cycleOf(old).revocationKeys(Set.of())).as("the revocations").containsOnly("0a");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A restore's revocation hides a later real one in a bucket that refuses overwrites",
+      failsWith = "the revocations")
+  void andAlsoInABucketThatRefusesOverwrites() throws IOException {
+    store.isWriteOnce = true;
+    archive.putRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE);
+
+    archive.mendRevocation(Bytes.utf8("0a"), Bytes.utf8("admin"), old.damage::add);
 
     assertThat(cycleOf(old).revocationKeys(Set.of())).as("the revocations").containsOnly("0a");
   }
