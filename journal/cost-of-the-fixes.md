@@ -95,5 +95,9 @@ The nodes pay at most 2 to 3 µs, and no write waits longer. The client library 
 | --- | --- | --- | --- | --- |
 | 6c76ee55, on a noisy host | 33, 67, 23 | 16, 144, 16 | 39.5 (median) | 39.5 (median) |
 | 8d666641 | 13.7, 12.3, 14.2 | 11.1, 12.1, 11.0 | 37.3, 38.4, 37.3 | 37.8, 37.0, 36.4 |
+| ca14e290, the east region alone | 14.2, 13.4, 11.9 | 26.2, 11.3, 10.9 | Not kept | Not kept |
+| ca14e290 | 12.2, 12.1, 12.3 | 11.4, 10.7, 10.4 | 37.7, 37.3, 37.3 | 37.4, 36.6, 36.0 |
 
 The second commit signs a head with every reply that reports a commit, where nodes had signed ten a second. We feared that more than it deserved, since one signature serves all sessions and a whole entry. All fixes together cost a follower and the client about 2 µs each.
+
+The first series at ca14e290 was repeated because only the end of its output was kept, which lacks the overall figures. The host was noisy in its first pair.

@@ -233,6 +233,28 @@ Nobody has tried to break that day's changes to backups, exports, revocations an
 Two things that they saw were not traced. With lease clocks 15 to 20% off and one wrong wall clock, 3,345 dates failed a check, and the two that were read were 0.6 s off.
 And 14 reads at pinned versions got `TOO_OLD` in a run that wiped nodes repeatedly and renewed no pin.
 
+## All that 0.4.0 changed
+
+Three testers had 5069fe71 for 50 to 60 minutes, and found 18 bugs.
+
+| Part | Finds | The worst | What held |
+| --- | --- | --- | --- |
+| The core | 3 | A restore that lost nothing told a Java client of a loss | Twelve recorded runs of 840,000 requests, with recoveries, restores, forks and upgrades. The checker's rules were relaxed around each disaster, and not every run was judged again after that |
+| Clients and applications | 9 | [One row without a total's name stopped every node](bugs/unusable-name-of-a-total.md) | 156,000 Pending writes through kills and partitions, on four kinds of client |
+| The operator's tools | 6 | [A take-over from a copy gave up archived payments](bugs/restore-from-a-copy-ends-early.md) | A loaded upgrade from 0.3.0, that release's Java client, and the data of all three releases |
+
+Three more then had 25 minutes to break the fixes, at ca14e290, and found 15 bugs. Nearly all were cases that a fix had left out or had caused. Nobody has tried to break what mended those.
+
+Their leads, each seen once or only read:
+
+- On seven starved nodes, `recover` twice exited with 1 after some nodes had gone on, although the manual says that nothing is changed.
+- If a lost archive is begun again at its URL from a mirror, a later restore from that mirror advises an old ID, and does not name the archive.
+- A take-over from a mirror that is read-only restores and then exits with 1. One that fails on a missing key exits with 5, though it did nothing.
+- After `archive move --from`, `status` says for ten minutes that rows are lacking.
+- An exception whose `getMessage()` works twice and then throws still ends a node.
+- A thread that the node makes during an application's run may inherit its class loader, so that its failure is only logged.
+- A read rule's exception gives a 504, which callers retry. An overdue query's interrupt may close a file of the log.
+
 ## Leads that nobody has tried
 
 Those that were seen once, and a few others, have [since been run](seen-once.md).
