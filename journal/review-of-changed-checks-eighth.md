@@ -17,6 +17,8 @@ No test was turned round, no fault test was given an easier limit, timing, workl
 | `FailureHandlerTest`, `ReadsTest`, `ResendsTest`, `CountedLoopTest` and `MixedCluster` | They are as strict. |
 | The planted bugs `reply-before-apply` and `index-rule-of-pending-version` | Each plants the same fault in the changed code. |
 
+The changes up to a72d8e62 were read later. They only add cases, and weaken nothing. `HeadsIT.soDoesOneThatLeavesWhileTheSessionsHeadsAreCheckedAgain` skips itself if it loses its race, so it may pass without showing anything.
+
 ## New tests that could fail by chance
 
 None was seen to fail. Beside the full check, the first two, `HeadsIT` and `FailureHandlerTest` each passed once more on a busy machine. The other tests were only read.

@@ -12,4 +12,6 @@ Kind: hang. State: fixed.
 
 **Test.** `CountedLoopTest.oneThatMayNotEndOrMayAllocateHasOne` has three more cases, seen to fail without the fix. The tester's case holds on a real node.
 
+**A switch.** A second tester found that `while (i < n) switch (text[i]) { case ' ' -> i++; }` had no brake either, as its default jumps past the step. A loop with a label after its step now has one. The same test has that case.
+
 **Cost.** An outer loop reads the brake once for each turn. That was not timed.

@@ -1,6 +1,6 @@
 # Versions that were unloaded kept their memory, until a deployment stopped the node
 
-Kind: crash. State: fixed. It came with keeping jars in memory, and no release had it.
+Kind: crash. State: partly fixed. It came with keeping jars in memory, and no release had it.
 
 **Found by** an independent tester (a model), on real nodes.
 
@@ -13,5 +13,7 @@ Kind: crash. State: fixed. It came with keeping jars in memory, and no release h
 **Not taken.** Sharing the bytes of equal jars among loaders would end the member's way, but not that of deployments whose jars all differ.
 
 **Test.** `JarLibraryTest.aVersionWhoseRecordsWereBoundGivesItsMemoryBack`, seen to fail without the fix. Both of the tester's cases hold on real nodes.
+
+**Open.** A second tester showed on real nodes that a static `ThreadLocal` or executor of the application holds its loader too. Each query at an unloaded version then adds a copy, and about 140 used the memory up. The library could take such a loader up again through a weak reference. That was not tried, for lack of time. `JarLibraryTest.aVersionThatIsStillHeldIsNotLoadedASecondTime` is expected to fail.
 
 **Cost.** After an unloading, Jackson examines each class again at its next use. The codecs of ordinary records are not in those caches.

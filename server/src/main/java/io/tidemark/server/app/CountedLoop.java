@@ -30,6 +30,10 @@ final class CountedLoop {
         && body.getLast() instanceof IncrementInstruction step
         && step.slot() == counter.slot()
         && step.constant() == 1
+        // No turn may jump past the step, as the default of a switch can.
+        && loop.reversed().stream()
+            .takeWhile(each -> !(each instanceof Instruction))
+            .noneMatch(LabelTarget.class::isInstance)
         && body.stream().filter(each -> writes(each, step.slot())).count() == 1
         && body.stream().filter(BranchInstruction.class::isInstance).findFirst().orElse(step)
             instanceof BranchInstruction exit

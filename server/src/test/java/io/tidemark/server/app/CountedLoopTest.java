@@ -30,6 +30,7 @@ class CountedLoopTest {
         "for (int i = 0; i * a[0] < 9; i++) {}",
         "for (int i = 0; i - i < a.length; i++) {}",
         "for (int i = 0; i < 9; i++) for (int j = 0; j < a.length - 1; j++) a[j] += i;",
+        "int i = 0; while (i < 9) switch (a[i]) { case 1, 2 -> i++; }",
         "for (int i = 0; i < 9; i++) a = new int[i];",
         "for (int i = 0; i < 9; i++) a.clone();"
       })

@@ -17,6 +17,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.StoredVersion;
 import io.tidemark.store.data.Space;
@@ -331,6 +332,27 @@ class JarLibraryTest {
     assertThat(codeOf(running, names.get(0))).isSameAs(loaded.get(0));
     assertThat(codeOf(running, names.get(4))).isSameAs(loaded.get(4));
     assertThat(codeOf(running, names.get(1))).isNotSameAs(loaded.get(1));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "An unloaded version that something still holds is loaded again beside itself",
+      failsWith = "the copies in memory")
+  void aVersionThatIsStillHeldIsNotLoadedASecondTime() throws IOException {
+    JarLibrary running = start();
+    List<String> names = new ArrayList<>();
+    List<ClassLoader> held = new ArrayList<>();
+    for (int build = 0; build < 5; build++) {
+      Bytes jar = Bytes.wrap(Files.readAllBytes(shop("build " + build)));
+      names.add(storedShop(jar).name());
+      running.keep(Set.copyOf(names), Set.of(names.getFirst()));
+      running.add(storedShop(jar), List.of(jar));
+      held.add(loaderOf(running, storedShop(jar)));
+    }
+
+    var again = (ContextLoader.Owner) codeOf(running, names.get(1));
+
+    assertThat(again.loader()).as("the copies in memory").isSameAs(held.get(1));
   }
 
   @Test
