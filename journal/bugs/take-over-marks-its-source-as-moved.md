@@ -1,6 +1,6 @@
 # A take-over barred the next one from the same source
 
-Kind: other promise. State: fixed.
+Kind: other promise. State: partly fixed.
 
 **Found by** an independent tester (a model), on real nodes, in two forms.
 
@@ -18,3 +18,6 @@ Kind: other promise. State: fixed.
 **Test.** `RestoreSuccessionTest.aSuccessorThatNeverRanInItsOwnArchiveBarsNoLaterTakeOver` and `aMirrorThatWasRestoredFromCanBeTakenOverLater`.
 
 **What is left.** The place that was left cannot be the new cluster's own archive, and the earlier successor's archive must be in reach. Otherwise restore without `--take-over` into a new archive, and run `archive take-over` afterwards.
+No fix was tried for an archive that is lost (`RestoreSuccessionTest.norDoesOneWhoseArchiveIsLost`, which is expected to fail), and the refusal names that way out.
+
+**Cost.** A copy that is no longer kept up to date does not name the place where the successor went on. A restore to its end is still refused, and says that later commits may be elsewhere.

@@ -3,8 +3,10 @@ package io.tidemark.cli.operate;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.server.archive.Heir;
 import io.tidemark.server.archive.Succession;
 import io.tidemark.server.config.ConfigFile;
@@ -57,6 +59,20 @@ class RestoreSuccessionTest {
   }
 
   @Test
+  @KnownIssue(
+      value = "A take-over is refused if the archive of an earlier successor is lost",
+      failsWith = "the refusal")
+  void norDoesOneWhoseArchiveIsLost(@TempDir Path temp) throws IOException {
+    begin(temp, "A");
+    takeOver(temp, "first", "A", "B");
+    Files.move(temp.resolve("B"), temp.resolve("lost"));
+
+    assertThat(catchIOException(() -> takeOver(temp, "second", "A", "C", true)))
+        .as("the refusal")
+        .isNull();
+  }
+
+  @Test
   void aMirrorThatWasRestoredFromCanBeTakenOverLater(@TempDir Path temp) throws IOException {
     begin(temp, "A", "M");
     takeOver(temp, "first", "M", "A");
@@ -83,6 +99,12 @@ class RestoreSuccessionTest {
   /** Does a restore's work on the archives, and returns its node's configuration. */
   private static Path takeOver(Path temp, String folder, String source, String own)
       throws IOException {
+    return takeOver(temp, folder, source, own, false);
+  }
+
+  private static Path takeOver(
+      Path temp, String folder, String source, String own, boolean isOldArchiveLost)
+      throws IOException {
     var init = new InitCommand();
     init.folder = temp.resolve(folder);
     init.from = temp.resolve("old");
@@ -93,6 +115,7 @@ class RestoreSuccessionTest {
     var succession = new RestoreSuccession();
     succession.takesOver = true;
     succession.oldNodes.areStopped = true;
+    succession.isOldArchiveLost = isOldArchiveLost;
     succession.check(file, config, place(temp, source), Signers.UNKNOWN);
     var done = new Restoration(new TxId(1, 1), new TxId(config.incarnation(), 2), TxId.ZERO, null);
     succession.record(file, config, place(temp, source), done);

@@ -177,7 +177,7 @@ public final class ArchiveRestore {
           succession
               .restoredBy(incarnation)
               .map(
-                  "It was restored through %s; give --to that ID, or another, and the archive that it was restored from"
+                  "It was restored through %s; give --to that ID, or another, and the archive that it was restored from. But if that cluster has run, its later commits are in its own archive, so restore from there"
                       ::formatted)
               .orElse("Give an earlier incarnation's ID to restore to");
       reach.requireEndAt(TxId.ZERO, advice);

@@ -76,7 +76,8 @@ public record Heir(Places places, URI url) {
       return findParent(source);
     } catch (IOException e) {
       throw new IOException(
-          "another restore has taken %s over, and its archive cannot be read: %s"
+          ("another restore has taken %s over, and its archive cannot be read (%s). If that is lost,"
+                  + " restore without --take-over, and then run 'tidemark archive take-over --old-nodes-stopped'")
               .formatted(source, e.getMessage()),
           e);
     }
