@@ -19,6 +19,8 @@ No test was turned round, no fault test was given an easier limit, timing, workl
 
 The changes up to a72d8e62 were read later. They only add cases, and weaken nothing. `HeadsIT.soDoesOneThatLeavesWhileTheSessionsHeadsAreCheckedAgain` skips itself if it loses its race, so it may pass without showing anything.
 
+Another model read the changes from there to 29ffe3ee, which only add lines to tests. It also read the one line that the first reader had added to `EditedBackupTest`, which takes the step that `cert revoke` now takes, and changes no assertion.
+
 ## New tests that could fail by chance
 
 None was seen to fail. Beside the full check, the first two, `HeadsIT` and `FailureHandlerTest` each passed once more on a busy machine. The other tests were only read.
