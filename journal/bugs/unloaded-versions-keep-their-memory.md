@@ -14,6 +14,9 @@ Kind: crash. State: partly fixed. It came with keeping jars in memory, and no re
 
 **Test.** `JarLibraryTest.aVersionWhoseRecordsWereBoundGivesItsMemoryBack`, seen to fail without the fix. Both of the tester's cases hold on real nodes.
 
-**Open.** A second tester showed on real nodes that a static `ThreadLocal` or executor of the application holds its loader too. Each query at an unloaded version then adds a copy, and about 140 used the memory up. The library could take such a loader up again through a weak reference. That was not tried, for lack of time. `JarLibraryTest.aVersionThatIsStillHeldIsNotLoadedASecondTime` is expected to fail.
+**What that missed.** A second tester showed on real nodes that a static `ThreadLocal` or executor of the application holds its loader too. Each query at an unloaded version then added a copy, and about 140 used the memory up.
+The library now takes such a loader up again through a weak reference, so a member's queries add nothing. `JarLibraryTest.aVersionThatIsStillHeldIsNotLoadedASecondTime` was an expected failure before that.
 
-**Cost.** After an unloading, Jackson examines each class again at its next use. The codecs of ordinary records are not in those caches.
+**Open.** Each deployment of such an application still keeps its jars until a restart (`JarLibraryTest.soDoesOneThatHasAThreadLocal`, which is expected to fail). An unloaded version could give its buffers back. That was not tried, for lack of time.
+
+**Cost.** After an unloading, Jackson examines each class again at its next use. The codecs of ordinary records are not in those caches. A version that is taken up again keeps its static fields, and a class of it whose initialiser failed stays unusable.

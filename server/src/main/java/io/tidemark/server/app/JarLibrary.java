@@ -2,6 +2,7 @@ package io.tidemark.server.app;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.MapMaker;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Queues;
 import com.google.common.collect.Streams;
@@ -90,6 +91,10 @@ public final class JarLibrary implements Library {
   private final Map<String, String> listed = new TreeMap<>();
   private final Map<String, List<GuardedApplication>> loaded = new ConcurrentHashMap<>();
   private final Map<String, Guard> loadings = new ConcurrentHashMap<>();
+
+  /** An application's threads or thread-locals can hold its loader, so none is made twice. */
+  private final Map<String, ApplicationLoader> uncollected = new MapMaker().weakValues().makeMap();
+
   private final AtomicInteger additions = new AtomicInteger();
   private volatile HeldVersions holdings;
   private Set<String> wanted = Set.of();
@@ -403,16 +408,24 @@ public final class JarLibrary implements Library {
 
   private List<GuardedApplication> load(List<String> jars, List<String> providers)
       throws IOException {
-    var loader = new ApplicationLoader(jars.stream().map(this::jar).toList(), builtIn.release());
-    return loadings
-        .computeIfAbsent(
-            StoredVersion.nameOf(jars),
-            _ ->
-                new Guard(
-                    "application " + String.join(", ", providers) + ": the declaration",
-                    LOADING_LIMIT,
-                    System::nanoTime))
-        .call(loader, _ -> instantiate(providers, loader));
+    String version = StoredVersion.nameOf(jars);
+    ApplicationLoader held = uncollected.get(version);
+    ApplicationLoader loader =
+        held != null
+            ? held
+            : new ApplicationLoader(jars.stream().map(this::jar).toList(), builtIn.release());
+    List<GuardedApplication> applications =
+        loadings
+            .computeIfAbsent(
+                version,
+                _ ->
+                    new Guard(
+                        "application " + String.join(", ", providers) + ": the declaration",
+                        LOADING_LIMIT,
+                        System::nanoTime))
+            .call(loader, _ -> instantiate(providers, loader));
+    uncollected.put(version, loader);
+    return applications;
   }
 
   private List<GuardedApplication> instantiate(List<String> providers, ClassLoader loader) {

@@ -335,9 +335,6 @@ class JarLibraryTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "An unloaded version that something still holds is loaded again beside itself",
-      failsWith = "the copies in memory")
   void aVersionThatIsStillHeldIsNotLoadedASecondTime() throws IOException {
     JarLibrary running = start();
     List<String> names = new ArrayList<>();
@@ -357,7 +354,25 @@ class JarLibraryTest {
 
   @Test
   void aVersionWhoseRecordsWereBoundGivesItsMemoryBack() throws Exception {
-    Path source = Files.writeString(folder.resolve("Sale.java"), "public record Sale(int n) {}");
+    assertFirstOfThreeVersionsIsCollected("public record Sale(int n) {}");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A version whose thread-local holds one of its objects keeps its jars in memory",
+      failsWith = "the first version's loader")
+  void soDoesOneThatHasAThreadLocal() throws Exception {
+    assertFirstOfThreeVersionsIsCollected(
+        """
+        public record Sale(int n) {
+          static final ThreadLocal<Object> SCRATCH = ThreadLocal.withInitial(() -> new Sale[1]);
+          public Sale { SCRATCH.get(); }
+        }
+        """);
+  }
+
+  private void assertFirstOfThreeVersionsIsCollected(String saleSource) throws Exception {
+    Path source = Files.writeString(folder.resolve("Sale.java"), saleSource);
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
         .isZero();
     byte[] sale = Files.readAllBytes(folder.resolve("Sale.class"));
