@@ -285,6 +285,14 @@ public final class Consensus {
   }
 
   /**
+   * Whether every member runs this release for good, so that its new formats and messages may be
+   * used. After a start it is false until the node knows of that commit again.
+   */
+  public boolean isOnlyRelease() {
+    return protocol() >= Membership.NEWEST_PROTOCOL;
+  }
+
+  /**
    * This member's history and its ancestors, or null on a disk that waits to be founded or filled.
    */
   public @Nullable Ancestry ancestry() {

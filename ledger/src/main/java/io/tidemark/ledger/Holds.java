@@ -181,8 +181,7 @@ final class Holds {
       Settlement.addAvailable(tx, hold.from(), hold.currency(), returned);
     }
     Bytes key = Bytes.utf8(hold.hold());
-    // A node of 0.3.0 can neither check nor export a period that has such a row.
-    if (tx.hasWritten(Tables.HOLDS, key) && tx.isOnlyRelease()) {
+    if (tx.hasWritten(Tables.HOLDS, key)) {
       PassingHold.append(tx, hold);
     }
     tx.delete(Tables.HOLDS, key);

@@ -289,11 +289,6 @@ final class ModelStore {
     }
 
     @Override
-    public boolean isOnlyRelease() {
-      return keepsDatesInOrder;
-    }
-
-    @Override
     public void append(Table table, Bytes owner, Bytes value) {
       put(table, RecordKey.of(owner, seqno, appends++), value);
     }

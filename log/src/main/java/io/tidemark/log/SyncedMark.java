@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SyncedMark implements AutoCloseable {
   static final String NAME = "synced";
 
+  private static final int FIRST_PROTOCOL_WITH_MARKS = 9;
   private static final FileEnvelope FORMAT = new FileEnvelope("TMSY", 1, "mark of the log's end");
   private static final long SECOND_SLOT = 4096;
 
@@ -43,13 +44,13 @@ final class SyncedMark implements AutoCloseable {
     return isExactFor(segment) && soundSlots(disk).isEmpty();
   }
 
-  /** A change of members ends a segment, and no release before this protocol keeps a mark. */
+  /** A change of members ends a segment, and no release before 0.4.0 kept a mark. */
   private static boolean isExactFor(Segment segment) {
     return segment
         .start
         .members()
         .latest()
-        .filter(list -> list.protocol() >= Membership.NEWEST_PROTOCOL && list.quorum() == 1)
+        .filter(list -> list.protocol() >= FIRST_PROTOCOL_WITH_MARKS && list.quorum() == 1)
         .isPresent();
   }
 

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ShortenedSegmentTest {
-  private static final Membership LONE = members(Membership.NEWEST_PROTOCOL, "a");
-  private static final Membership THREE = members(Membership.NEWEST_PROTOCOL, "a", "b", "c");
+  private static final Membership LONE = members(Membership.OLDEST_PROTOCOL, "a");
+  private static final Membership THREE = members(Membership.OLDEST_PROTOCOL, "a", "b", "c");
 
   private final Random random = new Random(1);
 

@@ -64,7 +64,7 @@ final class HashInquiries {
             .map(NodeId::name)
             .filter(name -> !name.equals(self))
             .collect(Collectors.toCollection(TreeSet::new));
-    if (committed == null || peers.isEmpty() || members.protocol() < Membership.NEWEST_PROTOCOL) {
+    if (committed == null || peers.isEmpty() || members.protocol() < Membership.OLDEST_PROTOCOL) {
       return completedFuture(HashCheck.UNKNOWN);
     }
     var question = new Question(head, committed);

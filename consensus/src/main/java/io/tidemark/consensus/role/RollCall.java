@@ -137,7 +137,7 @@ public final class RollCall implements RaftRole {
     // An earlier release would take the new number for a new start, and call its recovery off.
     if (!state.isRecovering()
         && copy == null
-        && answers.values().stream().allMatch(r -> r.protocol() >= Membership.NEWEST_PROTOCOL)) {
+        && answers.values().stream().allMatch(r -> r.protocol() >= Membership.OLDEST_PROTOCOL)) {
       state.renumberBoot(date);
       previousPass = null;
       passBeganAt = now;

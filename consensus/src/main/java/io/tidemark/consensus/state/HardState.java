@@ -308,7 +308,7 @@ public final class HardState {
    * on with the date after one of those would in time pass the next, which must stay above them.
    */
   public void passTermsBefore(Instant date) {
-    if (log.committedProtocol() >= Membership.NEWEST_PROTOCOL) {
+    if (log.committedProtocol() >= Membership.OLDEST_PROTOCOL) {
       enter(date.getEpochSecond() - 1);
     }
   }
@@ -340,7 +340,7 @@ public final class HardState {
 
   /** Release 0.3.0 tells of a recovery only by the size of its jump. */
   private boolean mayRunOldRelease() {
-    return log.membership().protocol() < Membership.NEWEST_PROTOCOL;
+    return log.membership().protocol() < Membership.OLDEST_PROTOCOL;
   }
 
   /** Gives this term's vote to a node, unless another has it, even one of the same name. */

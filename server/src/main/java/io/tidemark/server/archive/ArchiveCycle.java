@@ -205,7 +205,7 @@ public final class ArchiveCycle {
     }
     isUpgraded =
         log.positionAt(committed.seqno()).members().latest().stream()
-            .allMatch(members -> members.protocol() >= Membership.NEWEST_PROTOCOL);
+            .allMatch(members -> members.protocol() >= Membership.OLDEST_PROTOCOL);
     return true;
   }
 

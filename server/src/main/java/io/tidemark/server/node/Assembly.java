@@ -443,7 +443,7 @@ final class Assembly implements AutoCloseable {
     if (!isClusterUpgraded && replica.consensus().protocol() >= Membership.HEADS_PROTOCOL) {
       isClusterUpgraded = true;
     }
-    if (!isOnlyRelease && replica.consensus().protocol() >= Membership.NEWEST_PROTOCOL) {
+    if (!isOnlyRelease && replica.consensus().isOnlyRelease()) {
       isOnlyRelease = true;
     }
   }

@@ -7,7 +7,6 @@ import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.system.operate.Shell;
@@ -74,17 +73,6 @@ final class MixedCluster implements AutoCloseable {
   void reinstall(String name, String tidemark) throws IOException {
     stop(name);
     start(tidemark, name);
-  }
-
-  /** Waits until no running node's last process can still back a lease. */
-  void awaitEndOfFirstLeases() {
-    long leasesMillis = 2 * ClusterOptions.PATIENT_LEASE.toMillis();
-    for (String name : running.keySet()) {
-      Await.until(
-          name + " to outlast a lease",
-          PATIENCE,
-          () -> nodes.awaitStatus(name).getCounters().getUptimeMs() > leasesMillis);
-    }
   }
 
   @CanIgnoreReturnValue

@@ -11,10 +11,10 @@ import java.nio.file.Path;
 
 /** A release, built from this repository's history and kept until {@code mvn clean}. */
 record PreviousRelease(String version, String commit) {
-  static final PreviousRelease SECOND =
-      new PreviousRelease("0.2.0", "9b9e48e988c60ff21bdfe42fe724f857c3155a01");
-  static final PreviousRelease LAST =
+  static final PreviousRelease THIRD =
       new PreviousRelease("0.3.0", "7e9014ae6148ed72de70c9991e9c8c9ee15e4e75");
+  static final PreviousRelease LAST =
+      new PreviousRelease("0.4.0", "903f8db4e7b40834f473ff48b6b227b241db88bc");
 
   private static final Path CHECKOUT = Path.of("../..").toAbsolutePath();
 

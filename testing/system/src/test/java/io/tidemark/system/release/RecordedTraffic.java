@@ -129,7 +129,7 @@ final class RecordedTraffic implements AutoCloseable {
   }
 
   /** The first payment is the previous release's, and the last is this one's. */
-  void assertOldAndNewPaymentsHaveReceipts(TidemarkClient node, boolean oldOnesAreRestated) {
+  void assertOldAndNewPaymentsHaveReceipts(TidemarkClient node) {
     var payments =
         Maps.filterValues(
             committed, each -> each.request().transfer() != null && !each.outcome().declined());
@@ -137,8 +137,7 @@ final class RecordedTraffic implements AutoCloseable {
     for (TxId id : List.of(payments.firstKey(), payments.lastKey())) {
       assertThat(node.receipts().get(id).verify(policy).rows())
           .singleElement()
-          .returns(
-              oldOnesAreRestated && id.equals(payments.firstKey()), row -> row.restatedAt() != null)
+          .returns(null, row -> row.restatedAt())
           .returns(
               payments.get(id).request().transfer().amount(),
               row -> Payment.decode(row.key(), row.value()).amount());

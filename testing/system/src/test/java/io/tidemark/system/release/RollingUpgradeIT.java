@@ -53,23 +53,11 @@ class RollingUpgradeIT {
   private Inventory.KeyFiles adminKeys;
   private Inventory.KeyFiles bankKeys;
 
-  PreviousRelease release() {
-    return PreviousRelease.LAST;
-  }
-
-  /** Asked of an upgraded leader, while a member still has the previous release. */
-  void assertWhatWaitsForTheMark(TidemarkClient admin) {}
-
-  void assertWhatTheMarkAllows(TidemarkClient admin) {}
-
-  void handOver(String node, MixedCluster cluster) throws IOException {
-    cluster.run(previous, "transfer-leader --timeout 120 " + node);
-  }
-
   @BeforeEach
   void buildThePreviousRelease(@TempDir Path scratch) throws IOException {
-    previous = "'" + release().install(scratch).resolve("bin/tidemark") + "'";
-    assertThat(new Shell(scratch).ok(previous + " version")).contains(release().version());
+    previous = "'" + PreviousRelease.LAST.install(scratch).resolve("bin/tidemark") + "'";
+    assertThat(new Shell(scratch).ok(previous + " version"))
+        .contains(PreviousRelease.LAST.version());
   }
 
   @Test
@@ -134,9 +122,6 @@ class RollingUpgradeIT {
     cluster.stop(LAST);
     leadBy(FIRST, cluster, traffic);
     cluster.run(CURRENT, "archive sync");
-    try (var admin = cluster.connect(adminKeys, List.of(FIRST))) {
-      assertWhatWaitsForTheMark(admin);
-    }
     cluster.start(previous, LAST);
   }
 
@@ -168,14 +153,11 @@ class RollingUpgradeIT {
     List<String> histories =
         ALL.stream().map(cluster.nodes()::awaitStatus).map(NodeStatus::getHistory).toList();
     assertThat(histories).doesNotContain("").containsOnly(histories.getFirst());
-    try (var admin = cluster.connect(adminKeys, ALL)) {
-      assertWhatTheMarkAllows(admin);
-    }
   }
 
   private void leadBy(String node, MixedCluster cluster, RecordedTraffic traffic)
       throws IOException {
-    handOver(node, cluster);
+    cluster.run(previous, "transfer-leader --timeout 120 " + node);
     traffic.awaitProgress();
   }
 
@@ -192,7 +174,7 @@ class RollingUpgradeIT {
       try (var admin = cluster.connect(adminKeys, List.of(node));
           var bank = cluster.connect(bankKeys, List.of(node))) {
         traffic.assertEveryAnswerIsRepeated(bank);
-        traffic.assertOldAndNewPaymentsHaveReceipts(bank, release().equals(PreviousRelease.SECOND));
+        traffic.assertOldAndNewPaymentsHaveReceipts(bank);
         traffic.assertRowsFollowFromTheAnswers(admin);
         assertThat(everyRow(admin, version)).as(node).isEqualTo(rows);
       }

@@ -31,7 +31,7 @@ class UpgradedEventsIT {
 
   @Test
   void aStreamStopsOnlyAtRowsFromBeforeATypeWasLeftOut(@TempDir Path scratch) throws Exception {
-    String previous = "'" + PreviousRelease.LAST.install(scratch).resolve("bin/tidemark") + "'";
+    String previous = "'" + PreviousRelease.THIRD.install(scratch).resolve("bin/tidemark") + "'";
     var shell = new Shell(folder);
     shell.ok(
         "%s init --dir prod --memory 128MiB --no-archive east=127.0.0.1:%d"
