@@ -66,5 +66,5 @@ The effect on throughput has not been measured by itself. A clone of the cluster
 
 ## What is left
 
-If no head is in reach within those 2 s, the cluster serves without its last commits until the first one is shown. That is the assumption *Heads* in [the known issues](../docs/known-issues.md#heads).
+If no head is in reach within those 2 s, the cluster serves without its last commits until the first one is shown. That is the assumption *Heads* in [the known issues](../docs/assumptions.md#heads).
 The disasters do not resume a leader with its memory, use images from before an earlier recovery, leave a member out of `recover`, or crash a node in the middle of one.

@@ -2,7 +2,7 @@
 
 Kind: loss. State: open where no head is in reach.
 
-**Since 0.3.0.** A client's head stops the image, by the rule of [floors](../floors.md). That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). See `GrownClusterTest.aClientsHeadStopsAnImageOfTheWholeFirstMachine`. The rest of this page describes 0.2.0.
+**Since 0.3.0.** A client's head stops the image, by the rule of [floors](../floors.md). That some head is in reach is an [assumption](../../docs/assumptions.md). See `GrownClusterTest.aClientsHeadStopsAnImageOfTheWholeFirstMachine`. The rest of this page describes 0.2.0.
 
 **Found by** a model testing the core on real nodes at b58e6aa.
 

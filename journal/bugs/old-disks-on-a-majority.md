@@ -2,7 +2,7 @@
 
 Kind: loss. State: open where no head is in reach.
 
-**Since 0.3.0.** A client is outside too. Its head becomes one of the nodes' [floors](../floors.md), and stops the cluster. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). See `LostDisksTest.aClientsHeadStopsAClusterThatRebootsOntoOldImagesOfAllItsMachines` and `ReissuedIdsTest`. The rest of this page describes 0.2.0.
+**Since 0.3.0.** A client is outside too. Its head becomes one of the nodes' [floors](../floors.md), and stops the cluster. That some head is in reach is an [assumption](../../docs/assumptions.md). See `LostDisksTest.aClientsHeadStopsAClusterThatRebootsOntoOldImagesOfAllItsMachines` and `ReissuedIdsTest`. The rest of this page describes 0.2.0.
 
 **Found by** the outside check of 0.1.0, with all three nodes set back by five seconds.
 

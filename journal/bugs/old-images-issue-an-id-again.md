@@ -10,7 +10,7 @@ The client's ID was still "Committed", and a linearizable read with `after=5.6` 
 **Cause.** An ID names one transaction only as long as no term is held twice, and the disks that would have remembered the term were old.
 
 **Fix.** A [head](../signed-heads.md) has the log's running hash beside the ID. A request that shows an unsigned one fails with `LOST`, and a signed one stops the cluster until `recover` gives the ID up.
-A client that shows no head [cannot be told](../../docs/known-issues.md#assumptions) until somebody else's head has stopped the cluster.
+A client that shows no head [cannot be told](../../docs/assumptions.md) until somebody else's head has stopped the cluster.
 
 **Test.** `SetBackClusterIT.oldImagesThatIssuedAnIdAgainStopAtItsSignedHeadUntilRecoverGivesItUp`.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. State: open where no head is in reach and no founder that still votes has kept its disk.
 
-**Since 0.3.0.** A head that a newcomer signed becomes one of the founders' [floors](../floors.md), and their roll call awaits that newcomer. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). See `OutvotedFoundersTest.theyWaitForTheNewcomersWhoseHeadsClientsShow`. The next paragraphs describe 0.2.0.
+**Since 0.3.0.** A head that a newcomer signed becomes one of the founders' [floors](../floors.md), and their roll call awaits that newcomer. That some head is in reach is an [assumption](../../docs/assumptions.md). See `OutvotedFoundersTest.theyWaitForTheNewcomersWhoseHeadsClientsShow`. The next paragraphs describe 0.2.0.
 
 **Found by** a model testing the core on real nodes at eca52f2.
 

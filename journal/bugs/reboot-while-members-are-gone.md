@@ -2,7 +2,7 @@
 
 Kind: crash or hang. State: an assumption.
 
-**Since 0.3.0.** A [planned reboot](../planned-reboots.md) no longer waits. After a crash the wait stays, and is an [assumption](../../docs/known-issues.md#assumptions). `status` names the member that is missing, and what `recover` would risk. See `RejoinTest.aRebootedNodeWaitsForAMemberThatIsGoneAndSaysWhatARecoveryRisks`. The rest of this page describes 0.2.0.
+**Since 0.3.0.** A [planned reboot](../planned-reboots.md) no longer waits. After a crash the wait stays, and is an [assumption](../../docs/assumptions.md). `status` names the member that is missing, and what `recover` would risk. See `RejoinTest.aRebootedNodeWaitsForAMemberThatIsGoneAndSaysWhatARecoveryRisks`. The rest of this page describes 0.2.0.
 
 **Found by** the model that wrote the [rule for rejoining](../rejoin-rule.md), and seen in a trial of the manual.
 

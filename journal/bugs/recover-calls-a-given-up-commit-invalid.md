@@ -10,7 +10,7 @@ Kind: wrong answer. State: fixed for a cluster that was once recovered or restor
 
 **Fix.** In such a cluster, a head that is given up, and whose term the log lacks, makes the recovery reach back to the last recovery or restore (`Floors.lastSharedTerm`).
 
-**Not chosen.** The same rule for every cluster would also cover dated terms that have failed, as when the wall clocks went back too. But an ordinary recovery from a survivor that has missed one election would then forget every Invalid ID that the cluster ever had. Those cases remain among the [known issues](../../docs/known-issues.md#wrong-answers) of old images.
+**Not chosen.** The same rule for every cluster would also cover dated terms that have failed, as when the wall clocks went back too. But an ordinary recovery from a survivor that has missed one election would then forget every Invalid ID that the cluster ever had. Those cases remain among the [known issues](../../docs/known-issues.md) of old images.
 
 **Test.** `DatedTermsTest.whatSuchAClusterGivesUpIsLostThoughItHasElectedALeaderSince`.
 

@@ -2,7 +2,7 @@
 
 Kind: loss. State: open where no head is in reach, the machine's clock counts the time that it lost, and the node was stopped in the snapshot.
 
-**Since 0.3.0.** Clients show their heads, which nodes keep as [floors](../floors.md). A head that comes within 2 s keeps the pair from electing, and the write returns with its holder. A later one stops the cluster. That some head is in reach is an [assumption](../../docs/known-issues.md#assumptions). `ResumedSnapshotTest` and `MovedMemberTest.aClientsHeadKeepsAResumedSnapshotFromElectingThoughNoPeerHasHeardFromIt` assert both. The next paragraphs describe 0.2.0.
+**Since 0.3.0.** Clients show their heads, which nodes keep as [floors](../floors.md). A head that comes within 2 s keeps the pair from electing, and the write returns with its holder. A later one stops the cluster. That some head is in reach is an [assumption](../../docs/assumptions.md). `ResumedSnapshotTest` and `MovedMemberTest.aClientsHeadKeepsAResumedSnapshotFromElectingThoughNoPeerHasHeardFromIt` assert both. The next paragraphs describe 0.2.0.
 
 **Found by** reasoning: the guarantees of 0.1.0 state it as an assumption. The simulator shows it.
 

@@ -12,7 +12,6 @@ import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.rejoin.RecoveryPlan;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.replica.status.ReplicaStatus;
@@ -107,17 +106,16 @@ class LossyRecoverTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "With no head, recover commits an Invalid write that the last disk holds",
-      failsWith = "the Invalid write")
-  void andAlsoIfNoHeadShowsThat() {
+  void withNoHeadAnInvalidWriteOnTheLastDiskIsCommittedAndListedAsInDoubt() {
     TxId id = strand();
     s.cluster.heal(followers);
     assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.INVALID);
 
     assertThat(recoverFrom(first).finalStatus(id))
         .as("the Invalid write")
-        .isNotEqualTo(TxStatus.COMMITTED);
+        .isEqualTo(TxStatus.COMMITTED);
+    RecoveryPlan.Tail tail = plans.getFirst().tail();
+    assertThat(id.seqno()).isBetween(tail.proved().seqno() + 1, tail.keptSeqno());
   }
 
   /**
@@ -260,7 +258,7 @@ class LossyRecoverTest {
             new RecoveryPlan.Tail(new TxId(id.term(), id.seqno() - 1), id.seqno(), id.seqno()));
   }
 
-  /** So no rule can pass both the test above and the known issue. */
+  /** So no rule can keep every Committed write and also drop every Invalid one. */
   @Test
   void theDiskThatIsLeftHasTheSameBytesWhetherItsLastWriteBecameCommittedOrInvalid() {
     assertThat(new LossyRecoverTest().filesLeftBy(TxStatus.COMMITTED))

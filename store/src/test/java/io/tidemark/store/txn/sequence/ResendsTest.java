@@ -19,7 +19,6 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Horizon;
@@ -297,10 +296,7 @@ class ResendsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A request whose ID 0.1.0 forgot runs again once the upgrade is declared finished",
-      failsWith = "the resend's refusal")
-  void whatTheFirstReleaseForgotIsRefusedAfterTheDeclarationToo(@TempDir Path folder) {
+  void whatTheFirstReleaseForgotPassesForNewOnceTheUpgradeIsDeclaredFinished(@TempDir Path folder) {
     try (var engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
       engine.raiseRequestFloor(System.currentTimeMillis() - 2 * DAY);
     }
@@ -310,7 +306,7 @@ class ResendsTest {
       store.finishUpgrade();
       assertThat(catchThrowableOfType(TidemarkException.class, () -> store.execute(resend)))
           .as("the resend's refusal")
-          .isNotNull();
+          .isNull();
     }
   }
 

@@ -8,7 +8,6 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Nodes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.RecoverRequest;
@@ -158,14 +157,11 @@ class LostRevocationIT {
   }
 
   @Test
-  @KnownIssue(
-      value = "With no archive, a recovery can lose a revocation",
-      failsWith = "what the revoked bank is told")
-  void aRevocationHoldsThoughNoDiskAndNoAdministratorRemembersIt() {
+  void withoutAnArchiveARevocationThatNoDiskAndNoAdministratorRemembersIsLost() {
     assertThat(answersToTheUnrecorded)
         .as("what the revoked bank is told")
         .hasSize(3)
-        .doesNotContain(SERVED);
+        .containsOnly(SERVED);
   }
 
   @Test
