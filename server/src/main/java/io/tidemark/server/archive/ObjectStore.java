@@ -126,6 +126,7 @@ public interface ObjectStore extends AutoCloseable {
     return found.stream().distinct().toList();
   }
 
+  /** Does nothing if there is no such object. */
   void delete(String name) throws IOException;
 
   @Override

@@ -122,15 +122,20 @@ final class S3Store implements ObjectStore {
                             .maxKeys(limit))
                 .contents()
                 .stream()
-                .limit(limit)
                 .map(S3Object::key)
+                .filter(key -> !key.endsWith("/")) // Consoles and copying tools mark folders so.
+                .limit(limit)
                 .map(key -> key.substring(prefix.length()))
                 .toList());
   }
 
   @Override
   public void delete(String name) throws IOException {
-    var _ = call(s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+    try {
+      var _ = call(s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+    } catch (NoSuchFileException _) {
+      // Google Cloud Storage says so of an object that is gone, where S3 reports success.
+    }
   }
 
   @Override

@@ -96,6 +96,35 @@ final class S3StoreTest {
   }
 
   @Test
+  void theMarkerOfAFolderIsNoObject() throws IOException {
+    serve(
+        exchange ->
+            answer(
+                exchange,
+                200,
+                "<ListBucketResult><Contents><Key>p/a/</Key></Contents>"
+                    + "<Contents><Key>p/a/b/</Key></Contents>"
+                    + "<Contents><Key>p/a/b/1</Key></Contents></ListBucketResult>"));
+
+    assertThat(store.list("a/", "", 1)).containsExactly("a/b/1");
+  }
+
+  /** Google Cloud Storage answers so. */
+  @Test
+  void anObjectThatIsAbsentCountsAsDeletedThoughTheBucketAnswers404() throws IOException {
+    var deletions = new AtomicInteger();
+    serve(
+        exchange -> {
+          deletions.incrementAndGet();
+          answer(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>");
+        });
+
+    store.delete("a/1");
+
+    assertThat(deletions).hasValue(1);
+  }
+
+  @Test
   void aMissingBucketIsAnOutageAndNoMissingObject() {
     serve(exchange -> answer(exchange, 404, "<Error><Code>NoSuchBucket</Code></Error>"));
 
