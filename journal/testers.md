@@ -294,7 +294,7 @@ At 7e9014ae, by reading:
 ## Leads that were no bugs
 
 - An empty `to=` in a scan over HTTPS gives no rows. The manual says that keys are below `to`, and none is below the empty one. This was read, and not run.
-- A piece on a bad sector does not fail the later copies of the state that share it, since [such an object counts as damaged](bugs/unreadable-object-is-not-damage.md). The next copy sends it again, as `ArchiveRetentionTest.soIsOneThatCannotBeRead` shows.
+- A piece on a bad sector does not fail the later copies of the state that share it, since [such an object counts as damaged](bugs/unreadable-object-is-not-damage.md). The next copy sends it again, as `ArchiveRetentionTest.anUnreadablePieceThatTheNextCopySharesIsSentAgain` shows.
 - `recover` gives up a newcomer as generation 0, so its return under a later one does not call the recovery off. But its answer then counts, and its log is taken if it is the best, so no more is lost than the operator accepted. This was read, and not run.
 - A member can make a pin on a node that has been cut off for over 10 s, and `/readyz/reads` stays 200. `CutOffIT` shows both, and that the pinned version cannot be read. An audit's pin must outlast an outage, and that probe is for operators' reads.
 - A replaced state is dropped when under 2 GiB are free, pinned or not. [The manual](../docs/storage.md) states that bound, and a read or renewal then gets `TOO_OLD`. This was read, and not run.

@@ -10,6 +10,6 @@ Kind: promise. State: fixed.
 
 **Fix.** Those of every incarnation count, if their ID lies on this history.
 
-**Test.** `ArchiveRetentionTest.soIsOneAfterARestore` and `theCopiesOfAnotherHistoryGiveUpNothing`.
+**Test.** `ArchiveRetentionTest.aReaderOfARestoredClusterIsToldWhatItsParentsRetentionGaveUp` and `theCopiesOfAnotherHistoryGiveUpNothing`.
 
 **Cost.** A few more listings where a reader meets the edge.

@@ -16,4 +16,4 @@ Kind: loss. State: fixed.
 
 **Ruled out,** by reasoning. A second time inside the copy's list could not be read by nodes of 0.3.0, and would have only the writer's clock, which may be the slow one. Dating the copy later would keep a restore to a time from using it.
 
-**When every clock is slow.** All of those times were then too early, and mending the clocks deleted young log. That was first thought to have no cure, until a reviewer (a model) pointed out that a node's running time is a lower bound of any age. Each node now adds that up for each copy, across restarts, and deletes only when it agrees (`RetentionTimer`, `ArchiveRetentionTest.norDoesTheMendingOfClocksThatWereAllSlow`). So time during which the writer was stopped does not count, and a new or upgraded writer deletes nothing for one retention.
+**When every clock is slow.** All of those times were then too early, and mending the clocks deleted young log. That was first thought to have no cure, until a reviewer (a model) pointed out that a node's running time is a lower bound of any age. Each node now adds that up for each copy, across restarts, and deletes only when it agrees (`RetentionTimer`, `ArchiveRetentionTest.theMendingOfClocksThatWereAllSlowDeletesNothing`). So time during which the writer was stopped does not count, and a new or upgraded writer deletes nothing for one retention.

@@ -68,7 +68,7 @@ public final class Archiver {
     /** Reports an object that could not be read. */
     void damaged(IOException damage);
 
-    /** The retention may have deleted the log through this sequence number. */
+    /** The retention has recorded that it deleted the log through this sequence number. */
     long givenUpThrough() throws IOException;
   }
 

@@ -54,6 +54,15 @@ record CopyAges(Archive part, List<Sighting> sightings) {
         .reduce(Math.max(copy.millis(), term <= wallMillis ? term : 0), Math::max);
   }
 
+  boolean hasSightingThrough(long seqno) {
+    return sightings.stream().anyMatch(seen -> seen.seqno <= seqno);
+  }
+
+  /** Whether a node has seen the copy at a sequence number, or a later one. */
+  boolean hasSightingFrom(long seqno, String node) {
+    return sightings.stream().anyMatch(seen -> seen.seqno >= seqno && seen.node.equals(node));
+  }
+
   void deleteBefore(long seqno) throws IOException {
     for (Sighting seen : sightings) {
       if (seen.seqno < seqno) {

@@ -41,7 +41,7 @@ record GivenUp(Archive archive) {
     return Optional.empty();
   }
 
-  /** The same for appended rows. Those that were still on the nodes may have been stored since. */
+  /** How far its appended rows are gone. Those still on the nodes may have been stored since. */
   Optional<Edge> rows(TermHistory terms) throws IOException {
     Edge log = log(terms).orElse(null);
     if (log == null) {
@@ -57,6 +57,25 @@ record GivenUp(Archive archive) {
       }
     }
     return Optional.of(new Edge(new TxId(terms.termAt(seqno), seqno), log.millis));
+  }
+
+  /**
+   * Where the retention of release 0.2.0, which left no record, may have ended: at the history's
+   * oldest copy, unless a release that notes the copies' ages has seen that one as the newest.
+   */
+  Optional<Edge> unrecorded(TermHistory terms) throws IOException {
+    for (long incarnation : archive.incarnations()) {
+      Archive part = archive.in(incarnation);
+      for (StateCopy.Listed copy : StateCopy.list(part)) {
+        TxId at = copy.position();
+        if (terms.termAt(at.seqno()) == at.term()) {
+          return CopyAges.read(part).hasSightingThrough(at.seqno())
+              ? Optional.empty()
+              : copy.readIfWhole(part).map(Edge::at);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Call it before rows are stored without their log, so that a loss of them is never excused. */
@@ -91,7 +110,7 @@ record GivenUp(Archive archive) {
     return false;
   }
 
-  static boolean hasDeletedBefore(ArchiveIdentity identity, Archive part, TxId copy) {
+  private static boolean hasDeletedBefore(ArchiveIdentity identity, Archive part, TxId copy) {
     return identity
         .records()
         .contains(

@@ -184,8 +184,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
     retiredRuns = new RetiredRuns(config.data().resolve(RecordIndexes.FOLDER_NAME));
     InstantSource lasting = () -> lastingTime(engine);
-    retention =
-        new ArchiveRetention(archive, settings.retention(), lasting, InstantSource.system());
+    retention = new ArchiveRetention(archive, settings.retention(), lasting);
     shared = new SharedPlace(archive, config.name(), this);
     try (var leftovers = Files.newDirectoryStream(folder, "state*")) {
       for (Path scratch : leftovers) {
@@ -211,7 +210,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
                 ? null
                 : new RetentionTimer(kept, part.incarnation(), new FileDisk(notes), clock),
             writer.archiver()::progress,
-            retention.wall(),
+            InstantSource.system(),
             retention.lasting(),
             AtOnce.withinHeap(threads),
             health::damaged);
@@ -324,7 +323,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private Duration takeIndex() throws IOException {
     long start = System.nanoTime();
     if (cycle.mayWrite() && !retiredRuns.waiting().isEmpty()) {
-      jobs.index.takeRetired(retiredRuns, replicaStatus().terms(), isWriter(), givenUpThrough());
+      TermHistory terms = replicaStatus().terms();
+      jobs.index.takeRetired(retiredRuns, terms, isWriter(), retention.unwantedRowsThrough(terms));
     }
     return IDLE_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
@@ -734,7 +734,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   @Override
   public long givenUpThrough() throws IOException {
-    return retention.givenUpThrough(replicaStatus().terms());
+    return retention.deletedLogThrough(replicaStatus().terms());
   }
 
   @Override

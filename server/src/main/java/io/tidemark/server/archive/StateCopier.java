@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -152,7 +153,14 @@ public final class StateCopier {
     if (Math.abs(clock.millis() - sightedMillis) >= BETWEEN_SIGHTINGS.toMillis()) {
       List<StateCopy.Listed> copies = StateCopy.list(archive);
       if (!copies.isEmpty()) {
-        noteCopyAt(copies.getLast().position().seqno());
+        long newest = copies.getLast().position().seqno();
+        // After a start they stay, so that an upload that was interrupted can go on.
+        boolean hasNeedlessPieces =
+            timer != null && sightedSeqno > 0 && newest > sightedSeqno && unpublished == null;
+        noteCopyAt(newest);
+        if (hasNeedlessPieces) {
+          deleteUnnamedPieces(node);
+        }
       }
       sightedMillis = clock.millis();
     }
@@ -164,6 +172,9 @@ public final class StateCopier {
     }
     if (seqno != sightedSeqno) {
       CopyAges.read(archive).note(seqno, node, clock.millis());
+      if (timer != null) {
+        var _ = new SucceededParts(archive, timer).see();
+      }
       sightedSeqno = seqno;
     }
   }
@@ -420,8 +431,8 @@ public final class StateCopier {
   }
 
   /**
-   * Keeps the newest whole copy from before the retention, and all that follows it. A node deletes
-   * only its own pieces, so none can vanish from under a copy that another is making.
+   * Keeps the newest whole copy from before the retention, and all that follows it. A running node
+   * deletes its own pieces, so none can vanish from under a copy that it is making.
    */
   private void prune(long nowMillis) throws IOException {
     if (timer == null) {
@@ -435,26 +446,10 @@ public final class StateCopier {
           && isWhole(old)) {
         deleteBefore(old.position().seqno());
         ages.deleteBefore(old.position().seqno());
-        deleteSucceeded();
+        deletePiecesOfAbsentNodes(old.position().seqno());
+        new SucceededParts(archive, timer).deleteIfExpired();
         archive.deleteNeedlessSpares();
         return;
-      }
-    }
-  }
-
-  /** All that a parent or an earlier epoch wrote is older than this part's oldest copy. */
-  private void deleteSucceeded() throws IOException {
-    for (long parent : Succession.of(archive).succeeded()) {
-      Archive part = archive.in(parent);
-      // A copy's list goes before its pieces, so that no incomplete copy is ever listed.
-      for (String folder : List.of(part.folder("state"), part.root())) {
-        archive.forEachPage(
-            folder,
-            names -> {
-              for (String name : names) {
-                archive.store().delete(name);
-              }
-            });
       }
     }
   }
@@ -493,15 +488,35 @@ public final class StateCopier {
     if (unreadable.isEmpty()) {
       recordKeeping().deleteUnusedThrough(seqno, kept);
     }
-    if (unreadable.stream().noneMatch(copy -> copy.node().equals(node))) {
-      deletePiecesUnusedBy(kept);
+    deleteUnnamedPieces(node);
+  }
+
+  /**
+   * A node notes the newest copy before it uploads. So one that has seen none since the oldest that
+   * is kept has been away for a whole retention. If it returns just now, only its next copy is
+   * spoilt, which restores and the retention pass over.
+   */
+  private void deletePiecesOfAbsentNodes(long oldestSeqno) throws IOException {
+    for (String owner : archive.store().folders(archive.folder("pieces"))) {
+      if (!CopyAges.read(archive).hasSightingFrom(oldestSeqno, owner)) {
+        deleteUnnamedPieces(owner);
+      }
     }
   }
 
-  private void deletePiecesUnusedBy(List<StateCopy> kept) throws IOException {
-    Set<String> unused = new HashSet<>(archive.listAll(StateCopy.pieceFolder(archive, node)));
-    kept.forEach(copy -> copy.pieceNames(archive).forEach(unused::remove));
-    for (String name : unused) {
+  /** Deletes none while a list of that node's cannot be read. */
+  private void deleteUnnamedPieces(String owner) throws IOException {
+    Set<String> unnamed = new HashSet<>(archive.listAll(StateCopy.pieceFolder(archive, owner)));
+    for (StateCopy.Listed listed : StateCopy.list(archive)) {
+      if (listed.node().equals(owner)) {
+        Optional<StateCopy> copy = listed.readIfWhole(archive);
+        if (copy.isEmpty()) {
+          return;
+        }
+        copy.get().pieceNames(archive).forEach(unnamed::remove);
+      }
+    }
+    for (String name : unnamed) {
       archive.store().delete(name);
     }
   }

@@ -131,7 +131,9 @@ final class UnbrokenLog {
     } else if (searchedSeqno > after) {
       listings++;
     } else {
-      searchedSeqno = Math.max(after, givenUpOnRecord(terms));
+      long edge =
+          retention.edgeFor(Reading.APPENDS, terms).map(gone -> gone.last().seqno()).orElse(0L);
+      searchedSeqno = Math.max(after, Math.max(edge, givenUpOnRecord(terms)));
       if (searchedSeqno == after) {
         searchDueNanos = now + SEARCH_REST_NANOS;
         onDamage.accept(
@@ -177,7 +179,7 @@ final class UnbrokenLog {
       next = Math.max(next, part.reachAfter(seqno, enough));
     }
     next = Math.min(next, terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1);
-    return next > seqno ? next : retention.givenUpThrough(terms);
+    return next > seqno ? next : retention.unwantedRowsThrough(terms);
   }
 
   /** A mount can change at any time, so the place is proved both before the reading and after. */
@@ -192,7 +194,7 @@ final class UnbrokenLog {
     long reached = after;
     for (int i = 0; i < CHUNKS_IN_A_SURVEY && reached < limit; i++) {
       long next = readAfter(terms, reached);
-      next = next > reached ? next : retention.givenUpThrough(terms);
+      next = next > reached ? next : retention.unwantedRowsThrough(terms);
       if (next <= reached) {
         if (!shared.canBeProved() || !fill(terms, reached, limit)) {
           break;

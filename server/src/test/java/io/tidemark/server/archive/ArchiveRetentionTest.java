@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Sets;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -21,6 +20,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,7 +62,7 @@ class ArchiveRetentionTest {
   }
 
   @Test
-  void norDoesTheMendingOfClocksThatWereAllSlow() throws IOException {
+  void theMendingOfClocksThatWereAllSlowDeletesNothing() throws IOException {
     commitUntilThereAreCopies(1);
     TxId recent = cluster.committed.position();
     commitUntilThereAreCopies(2);
@@ -78,19 +78,26 @@ class ArchiveRetentionTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "a lasting step of all clocks makes log that the archive lacks count as given up",
-      failsWith = "what counts as given up")
-  void norDoesThatExcuseAHoleInLogThatIsStillKept() throws IOException {
+  void aLastingStepOfEveryClockExcusesNoHole() throws IOException {
     commitUntilThereAreCopies(2);
     cluster.runFor(15);
     cluster.unrunMillis = Duration.ofDays(60).toMillis();
     cluster.millis += cluster.unrunMillis;
     commitUntilThereAreCopies(3);
 
-    assertThat(cluster.retention().givenUpThrough(cluster.terms()))
-        .as("what counts as given up")
-        .isZero();
+    assertThat(cluster.retention().deletedLogThrough(cluster.terms())).isZero();
+    assertThat(cluster.retention().unwantedRowsThrough(cluster.terms())).isZero();
+    assertThat(edgeOf(cluster)).isEmpty();
+  }
+
+  @Test
+  void whatTheSecondReleaseDeletedWithoutARecordIsGivenUpOnlyForReaders() throws IOException {
+    commitFor(RETENTION.multipliedBy(3));
+    GivenUp.Edge edge = edgeOf(cluster).orElseThrow();
+    store.objects.keySet().removeIf(name -> name.contains("/identity/") || name.contains("/seen/"));
+
+    assertGivenUpThrough(edge);
+    assertThat(cluster.retention().unwantedRowsThrough(cluster.terms())).isZero();
   }
 
   @Test
@@ -124,11 +131,11 @@ class ArchiveRetentionTest {
   void aDamagedPieceThatTheNextCopySharesIsSentAgain() throws IOException {
     cluster.commit();
     cluster.committed.flush();
-    copyState();
+    copyState("n");
     List<String> pieces = store.names("/pieces/");
     pieces.forEach(store::damage);
 
-    copyState();
+    copyState("n");
 
     assertThat(store.names("/pieces/")).isNotEmpty().isEqualTo(pieces);
     for (String piece : pieces) {
@@ -137,13 +144,13 @@ class ArchiveRetentionTest {
   }
 
   @Test
-  void soIsOneThatCannotBeRead() throws IOException {
+  void anUnreadablePieceThatTheNextCopySharesIsSentAgain() throws IOException {
     cluster.commit();
     cluster.committed.flush();
-    copyState();
+    copyState("n");
     assertThat(store.unreadable.addAll(store.names("/pieces/"))).isTrue();
 
-    copyState();
+    copyState("n");
 
     assertThat(store.unreadable).isEmpty();
     assertThat(store.copyPuts).isEqualTo(2);
@@ -175,20 +182,39 @@ class ArchiveRetentionTest {
   }
 
   @Test
-  @KnownIssue(
-      value =
-          "a node deletes only its own pieces, as another may be making a copy from its old ones",
-      failsWith = "the former writer's pieces")
-  void theStateThatAFormerWriterCopiedIsDeletedToo() throws IOException {
+  void theStateThatARemovedMemberCopiedIsDeleted() throws IOException {
+    assertPiecesAreDeleted("removed");
+  }
+
+  @Test
+  void theStateThatAMemberCopiedIsDeletedThoughItWritesNoMore() throws IOException {
+    assertPiecesAreDeleted("n1");
+  }
+
+  private void assertPiecesAreDeleted(String node) throws IOException {
     cluster.commit();
     cluster.committed.flush();
-    copyState();
-    assertThat(store.names("/pieces/n/")).isNotEmpty();
+    copyState(node);
+    String pieces = "/pieces/" + node + "/";
+    assertThat(store.names(pieces)).isNotEmpty();
 
     commitFor(RETENTION.multipliedBy(3));
 
-    assertThat(StateCopy.list(archive)).noneMatch(copy -> copy.node().equals("n"));
-    assertThat(store.names("/pieces/n/")).as("the former writer's pieces").isEmpty();
+    assertThat(StateCopy.list(archive)).noneMatch(copy -> copy.node().equals(node));
+    assertThat(store.names(pieces)).isEmpty();
+    assertRestores(StateCopy.list(archive).getFirst().position());
+  }
+
+  @Test
+  void theWriterLeavesThePiecesThatAnotherLiveMemberIsUploading() throws IOException {
+    commitFor(RETENTION.multipliedBy(2));
+    cluster.nodes.remove(1);
+    String piece = StateCopy.pieceFolder(archive, "n1") + "0".repeat(64);
+    archive.put(piece, new byte[1]);
+
+    commitUntilThereAreCopies(store.copyPuts + 1);
+
+    assertThat(store.objects).containsKey(piece);
   }
 
   @Test
@@ -206,13 +232,13 @@ class ArchiveRetentionTest {
   @Test
   void aReaderIsToldWhatTheRetentionGaveUpAndPassesOverItIfThatIsEarlyEnough() throws IOException {
     commitFor(RETENTION.multipliedBy(3));
-    assertGivenUpThrough(cluster.retention().edge(cluster.terms()).orElseThrow());
+    assertGivenUpThrough(edgeOf(cluster).orElseThrow());
   }
 
   @Test
-  void soIsOneAfterARestore() throws IOException {
+  void aReaderOfARestoredClusterIsToldWhatItsParentsRetentionGaveUp() throws IOException {
     commitFor(RETENTION.multipliedBy(3));
-    StateCopy edge = cluster.retention().edge(cluster.terms()).orElseThrow();
+    GivenUp.Edge edge = edgeOf(cluster).orElseThrow();
     long millis = cluster.millis;
 
     cluster = restored(cluster);
@@ -231,7 +257,7 @@ class ArchiveRetentionTest {
       cluster.sealPeriod();
     }
     StateCopy oldest = StateCopy.list(archive).getFirst().readIfWhole(archive).orElseThrow();
-    var raised = new ArchiveRetention(archive, Duration.ofDays(1), cluster::wall, cluster::wall);
+    var raised = new ArchiveRetention(archive, Duration.ofDays(1), cluster::wall);
     assertThat(archive.reachAfter(0)).isZero();
     assertThat(readFromTheStart(cluster.millis)).isNotEmpty();
 
@@ -279,8 +305,8 @@ class ArchiveRetentionTest {
     store.names("/state/").forEach(store.objects::remove);
     commitFor(RETENTION.multipliedBy(3));
 
-    assertThat(cluster.retention().edge(cluster.terms())).isPresent();
-    assertThat(cluster.retention().edge(rehearsal.terms())).isEmpty();
+    assertThat(edgeOf(cluster)).isPresent();
+    assertThat(edgeOf(rehearsal)).isEmpty();
   }
 
   @Test
@@ -296,7 +322,7 @@ class ArchiveRetentionTest {
     commitFor(RETENTION.multipliedBy(2));
     assertThat(archive.incarnations()).containsExactly(cluster.archive.incarnation());
     assertRestores(cluster.committed.position());
-    assertGivenUpThrough(cluster.retention().edge(cluster.terms()).orElseThrow());
+    assertGivenUpThrough(edgeOf(cluster).orElseThrow());
   }
 
   @Test
@@ -321,6 +347,35 @@ class ArchiveRetentionTest {
   }
 
   @Test
+  void aParentsLogThatArrivesLateIsKeptForAWholeRetention() throws IOException {
+    commitUntilThereAreCopies(1);
+    ArchivedCluster parent = cluster;
+    ArchivedCluster next = restored(parent);
+    next.takeOver();
+    for (int minute = 0; minute < 3 * RETENTION.toMinutes(); minute++) {
+      cluster = next;
+      commitFor(Duration.ofMinutes(1));
+      parent.millis = next.millis;
+      parent.commit();
+    }
+    assertThat(archive.incarnations()).containsExactly(next.archive.incarnation());
+    var old = new FaultyStore(random);
+    parent
+        .branchAt(Long.MAX_VALUE, new Archive(old, archive.key(), "c", 0))
+        .withoutCycles()
+        .settle();
+    store.objects.putAll(old.objects);
+
+    commitFor(RETENTION.minusMinutes(1));
+    cluster = parent;
+    assertRestores(parent.committed.position());
+
+    cluster = next;
+    commitFor(RETENTION.multipliedBy(2));
+    assertThat(archive.incarnations()).containsExactly(next.archive.incarnation());
+  }
+
+  @Test
   void whatASlowClockDatedAndArchivedIsKeptForTheWholeRetention() throws IOException {
     cluster.lagMillis = RETENTION.multipliedBy(3).toMillis();
     cluster.nodes.getFirst().slowMillis = cluster.lagMillis;
@@ -334,7 +389,7 @@ class ArchiveRetentionTest {
     commitUntilThereAreCopies(3);
 
     assertRestores(misdated);
-    assertThat(cluster.retention().edge(cluster.terms())).isEmpty();
+    assertThat(edgeOf(cluster)).isEmpty();
   }
 
   @Test
@@ -401,13 +456,17 @@ class ArchiveRetentionTest {
     return next;
   }
 
-  private void assertGivenUpThrough(StateCopy edge) throws IOException {
+  private Optional<GivenUp.Edge> edgeOf(ArchivedCluster reader) throws IOException {
+    return cluster.retention().edgeFor(Reading.WHOLE, reader.terms());
+  }
+
+  private void assertGivenUpThrough(GivenUp.Edge edge) throws IOException {
     assertThatThrownBy(() -> readFromTheStart(edge.millis()))
         .isInstanceOfSatisfying(
-            TidemarkException.class, e -> assertThat(e.version()).contains(edge.position()));
+            TidemarkException.class, e -> assertThat(e.version()).contains(edge.last()));
     assertThat(readFromTheStart(edge.millis() + 1))
         .map(LogEntry::lastId)
-        .containsExactly(edge.position());
+        .containsExactly(edge.last());
   }
 
   private List<LogEntry> readFromTheStart(long sinceMillis) throws IOException {
@@ -428,14 +487,14 @@ class ArchiveRetentionTest {
     }
   }
 
-  private void copyState() throws IOException {
+  private void copyState(String node) throws IOException {
     cluster.millis += Duration.ofDays(2).toMillis();
     var due = new Archiver.Progress(cluster.committed.position(), true, true, cluster.millis, 0);
     InstantSource clock = () -> Instant.ofEpochMilli(cluster.millis);
     var one = new AtOnce(Runnable::run, 1);
     new StateCopier(
             archive,
-            "n",
+            node,
             cluster.committed,
             scratch.resolve("copy"),
             null,

@@ -137,7 +137,7 @@ final class ArchivedCluster {
 
   ArchiveRetention retention() {
     return new ArchiveRetention(
-        archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis), this::wall);
+        archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis));
   }
 
   /** Does what {@code restore --take-over} does. */
@@ -150,6 +150,12 @@ final class ArchivedCluster {
   /** Has the nodes run the whole {@link ArchiveCycle}, and not only its archiver. */
   ArchivedCluster withCycles() {
     nodes.forEach(Node::restartCycle);
+    return this;
+  }
+
+  /** Has the nodes run only their archivers, which ask nobody whose the archive is. */
+  ArchivedCluster withoutCycles() {
+    nodes.forEach(node -> node.cycle = null);
     return this;
   }
 
@@ -406,7 +412,7 @@ final class ArchivedCluster {
 
     @Override
     public long givenUpThrough() throws IOException {
-      return retention().givenUpThrough(replicaStatus().terms());
+      return retention().deletedLogThrough(replicaStatus().terms());
     }
   }
 }

@@ -145,13 +145,23 @@ class UnbrokenLogTest {
   }
 
   @Test
-  void rowsThatTheRetentionGivesUpNeedNotBeStored() throws IOException {
+  void rowsInAHoleAreStoredHoweverOldTheClocksMakeThem() throws IOException {
     emptyTheArchive();
     Duration retention = Duration.ofDays(1);
-    assertThat(retirable(unbroken(new MemoryEngine(), retention))).isZero();
+    cluster.millis += retention.multipliedBy(60).toMillis();
 
-    cluster.millis += retention.toMillis();
-    assertThat(retirable(unbroken(new MemoryEngine(), retention))).isEqualTo(last());
+    assertThat(retirable(unbroken(new MemoryEngine(), retention))).isZero();
+    assertThat(retirable(unbroken(cluster.committed, retention))).isEqualTo(last());
+    assertArchiveHasEveryRow();
+  }
+
+  @Test
+  void rowsWhoseLogTheRetentionHasDeletedAreNotStoredAgain() throws IOException {
+    Duration retention = Duration.ofMinutes(1);
+    runUnderRetention(retention);
+
+    assertThat(retirable(unbroken(cluster.committed, retention))).isEqualTo(last());
+    assertThat(store.names("/appends/")).isEmpty();
   }
 
   @Test
@@ -159,18 +169,17 @@ class UnbrokenLogTest {
     assertStoredAfterAShorterRetention();
   }
 
-  private void assertStoredAfterAShorterRetention() throws IOException {
+  private void runUnderRetention(Duration retention) throws IOException {
     store.objects.clear();
     cluster =
         new ArchivedCluster(
-            archive,
-            new MemoryEngine(),
-            LogPosition.ORIGIN,
-            Duration.ofMinutes(1),
-            random,
-            scratch);
+            archive, new MemoryEngine(), LogPosition.ORIGIN, retention, random, scratch);
     addChunks(40);
     assertThat(archive.reachAfter(0)).isZero();
+  }
+
+  private void assertStoredAfterAShorterRetention() throws IOException {
+    runUnderRetention(Duration.ofMinutes(1));
 
     assertThat(retirable(unbroken(cluster.committed, Duration.ofDays(1)))).isEqualTo(last());
     assertArchiveHasEveryRow();
@@ -181,7 +190,7 @@ class UnbrokenLogTest {
     assertStoredAfterAShorterRetention();
     store.names("/appends/").forEach(store.objects::remove);
 
-    var raised = new ArchiveRetention(archive, Duration.ofDays(1), cluster::wall, cluster::wall);
+    var raised = new ArchiveRetention(archive, Duration.ofDays(1), cluster::wall);
     assertThat(raised.edgeFor(Reading.APPENDS, cluster.terms()))
         .map(GivenUp.Edge::last)
         .contains(TxId.ZERO);
@@ -284,7 +293,7 @@ class UnbrokenLogTest {
   }
 
   private UnbrokenLog unbroken(Engine state, @Nullable Duration kept) {
-    var retention = new ArchiveRetention(cluster.archive, kept, cluster::wall, cluster::wall);
+    var retention = new ArchiveRetention(cluster.archive, kept, cluster::wall);
     return new UnbrokenLog(
         cluster.archive,
         retention,
