@@ -184,8 +184,13 @@ public final class NodeProcess {
     command.add("-D" + ConsensusSettings.LEASE_PROPERTY + "=" + options.lease.toMillis());
     options.jvmOptions.forEach(option -> command.add(option.replace("{node}", name)));
     String patch = options.patches == null ? "" : options.patches.resolve(name) + ":";
+    Optional<StartCache> cache =
+        patch.isEmpty() ? StartCache.of(options.install) : Optional.empty();
     command.addAll(
-        List.of("-cp", patch + options.install.classPath(), MAIN, configFile.toString()));
+        cache
+            .map(StartCache::jvmOptions)
+            .orElse(List.of("-cp", patch + options.install.classPath())));
+    command.addAll(List.of(MAIN, configFile.toString()));
     return command;
   }
 

@@ -6,6 +6,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.Await;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.lab.cluster.StartCache;
 import io.tidemark.server.config.Logbooks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -82,10 +83,20 @@ public record Shell(Path folder) {
     builder
         .environment()
         .put("TIDEMARK_JAVA_OPTIONS", "-Xms128m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1");
-    // Their training would outlive the test.
-    builder.environment().put("TIDEMARK_CACHE", "off");
+    builder.environment().put("TIDEMARK_CACHE", startCachesFor(command));
     builder.environment().put(Logbooks.VARIABLE, logbooks().folder().toString());
     return new Job(builder.start(), log);
+  }
+
+  /**
+   * The start caches that {@code bin/check} has trained for the built distribution. Another install
+   * gets none, since its training would outlive the test.
+   */
+  private static String startCachesFor(String command) {
+    String trained = System.getenv(StartCache.VARIABLE);
+    return trained == null || command.contains("/bin/tidemark")
+        ? "off"
+        : Path.of(trained).getParent().toString();
   }
 
   public Logbooks logbooks() {
