@@ -23,6 +23,7 @@ from urllib.parse import urlsplit
 
 Json = dict[str, Any]
 PATIENCE_SECONDS = 120
+SIGNED_HEAD = "Tidemark-Signed-Head"
 
 
 class Gateway:
@@ -32,6 +33,7 @@ class Gateway:
             for url in urls
         )
         self._node = next(self._nodes)
+        self._head: dict[str, str] = {}
 
     def pay(self, request_id: str, transfer: Json) -> Json | None:
         """Returns the Committed outcome, which may be a decline, or None if that is in doubt."""
@@ -66,8 +68,9 @@ class Gateway:
         deadline = time.monotonic() + PATIENCE_SECONDS
         while time.monotonic() < deadline:
             try:
-                self._node.request("POST", f"/v1/{path}", body and json.dumps(body), headers)
-                reply = json.loads(self._node.getresponse().read())
+                if not self._head:
+                    self._exchange("GET", "head", None, {})
+                reply = self._exchange("POST", path, body, headers)
             except ssl.SSLCertVerificationError as error:
                 sys.exit(f"{self._node.host}: {error}")
             except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
@@ -80,6 +83,14 @@ class Gateway:
             self._node = next(self._nodes)
             time.sleep(reply.get("retry_after_ms", 100) / 1000)
         sys.exit(f"no final answer, so run this again on the same input. The last was {reply}")
+
+    def _exchange(self, method: str, path: str, body: Json | None, headers: dict[str, str]) -> Json:
+        """Shows the latest signed head, which stops a cluster that has gone back behind it."""
+        self._node.request(method, f"/v1/{path}", body and json.dumps(body), headers | self._head)
+        response = self._node.getresponse()
+        if head := response.getheader(SIGNED_HEAD):
+            self._head = {SIGNED_HEAD: head}
+        return json.loads(response.read())
 
 
 def require(reply: Json) -> Json:

@@ -20,7 +20,7 @@ stood still for half a lease, or the kernel says that one thread of a node waite
 `rounds_starved` counts such rounds, and the eleventh fails the drill. Their histories are judged like any other.
 
 A busy machine can so hide a leader that steps down only once. `ElectionTest.aThrottledLeaderKeepsItsLeaseWhileItRunsThousandsOfVersionsAhead` asks the same in the simulator, with no excuse.
-It fails with [the reviewer's planted leader](../review-of-changed-checks-first.md#the-rollback-drill), which steps down once, 1,200 versions ahead.
+It fails with [the reviewer's planted leader](../reviews/review-of-changed-checks-first.md#the-rollback-drill), which steps down once, 1,200 versions ahead.
 
 **Failed try.** Watching only the links. At a load average of 155 the drill failed though they never stood still for over 67 ms: the nodes themselves were starved.
 

@@ -15,6 +15,6 @@ The end of a run also takes that error as a cancel's last word, where it would h
 **Tests.** `test_only_a_long_result_may_be_too_old_to_look_up_or_cancel` and `test_a_look_up_calls_a_long_result_null` fail with the old checker, which also blames the kept record. The new one passes it.
 
 Three more of the first eight such runs failed for this alone, and the new checker passes their records. Two others, with the old checker, failed too, but I deleted their records unread.
-With the new one, seven runs in a row passed. A [reviewer](../review-of-changed-checks-fourth.md) found that any unanswered attempt excused the errors; `test_a_short_result_is_called_too_old_after_an_unanswered_attempt` now plants that.
+With the new one, seven runs in a row passed. A [reviewer](../reviews/review-of-changed-checks-fourth.md) found that any unanswered attempt excused the errors; `test_a_short_result_is_called_too_old_after_an_unanswered_attempt` now plants that.
 
 **Cost.** None to the product.

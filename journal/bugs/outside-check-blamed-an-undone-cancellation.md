@@ -11,7 +11,7 @@ That ID turned Invalid. The cancel's own node carried it to the next leader, and
 The checker knew a cancellation only by `"cancelled": true`, which a node says once it is Committed. So it took 19.8280 for a run of the put, which only a refused attempt could have caused.
 
 **Fix.** An Invalid ID counts as a cancellation's if a cancel of that request had been sent and not refused, and the reply gives `request_cancelled`, or is Invalid and so has no result.
-A Pending duplicate with any other result is still blamed. Only a duplicate counts: at first any reply did, and [a review](../review-of-changed-checks-fourth.md#what-was-done-about-it) showed that this blamed a write's own run.
+A Pending duplicate with any other result is still blamed. Only a duplicate counts: at first any reply did, and [a review](../reviews/review-of-changed-checks-fourth.md#what-was-done-about-it) showed that this blamed a write's own run.
 
 **Tests.** The old checker blames the kept record, and the new one passes it. `test_a_refused_write_may_meet_a_cancellation_that_is_then_undone` fails with the old one.
 It also requires the blame when no cancel was sent, and `test_a_refused_write_runs_beside_a_cancellation_and_is_undone` when the write ran.

@@ -29,7 +29,7 @@ At a67a63e the flag had no effect on a Pending write, and `data.proto` still say
 The node's exception and the manual's "no node tracks them for you" both came with 73a7f00. So the excuse rests on a promise that was narrowed.
 In its favour, both versions of the manual offer the flag only to a client that passes its IDs as `after`, and the tester's load does not.
 A session that sets the flag on a Pending write, and reads without `after`, steps back in silence. The Java client keeps its own record.
-The product has [since been mended](bugs/flag-switches-off-the-notice.md), and the excuse is no longer needed.
+The product has [since been mended](../bugs/flag-switches-off-the-notice.md), and the excuse is no longer needed.
 
 ## What was done about it
 
