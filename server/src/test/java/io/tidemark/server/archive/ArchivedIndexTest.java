@@ -108,7 +108,9 @@ class ArchivedIndexTest {
     Path root = scratch.resolve(node);
     CommitQueue commits = new Store(cluster.committed, WindowLimits.defaults()).followCommits();
     var catalog = Catalog.of(List.of(new IndexedByKey()));
-    try (var indexes = new RecordIndexes(root, cluster.committed, commits, catalog, () -> 0, 8)) {
+    int rows = (int) cluster.committed.position().seqno();
+    try (var indexes =
+        new RecordIndexes(root, cluster.committed, commits, catalog, () -> 0, rows)) {
       var _ = indexes.step();
     }
     Files.move(root.resolve("app"), root.resolve("app+retired"));

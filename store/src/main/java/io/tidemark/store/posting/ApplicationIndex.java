@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** One application's runs. One thread changes them, and any may ask for a {@link #view}. */
 final class ApplicationIndex implements AutoCloseable {
   private static final int MOST_REBUILT_TRANSACTIONS = 1 << 18;
-  private static final int TRANSACTIONS_FROM_FILES = 1 << 15;
   private static final int MOST_REBUILT_BYTES = 32 << 20;
+
+  /** With this many bytes of keys a run is full, even if it has few postings. */
+  private static final int KEY_BYTES_IN_RUN = 24 << 20;
 
   private record Runs(List<RunFile> files, OpenRun open) {}
 
@@ -94,8 +96,7 @@ final class ApplicationIndex implements AutoCloseable {
     for (TxBatch batch : batches) {
       if (batch.firstSeqno() <= examined + 1 && batch.lastSeqno() > examined) {
         add(finder.rowsOf(batch), batch.term());
-        examined = batch.lastSeqno();
-        sealIfFull();
+        finishThrough(batch.lastSeqno());
       }
     }
     runs.open.mark();
@@ -117,22 +118,34 @@ final class ApplicationIndex implements AutoCloseable {
     if (limit <= examined) {
       return false;
     }
-    long inOneStep = Math.min(limit, examined + TRANSACTIONS_FROM_FILES);
-    try (Cursor inOrder = state.scanInCommitOrder(examined, inOneStep).orElse(null)) {
-      if (inOrder == null) {
-        AppendedRows stretch = AppendedRows.read(state, examined, limit, MOST_REBUILT_BYTES);
-        stretch.rows().forEach(row -> addStored(row.key(), row.stored()));
-        examined = stretch.through();
-      } else {
-        while (inOrder.next()) {
-          addStored(inOrder.key(), inOrder.value());
-        }
-        examined = inOneStep;
-      }
+    try (Cursor inOrder = state.scanInCommitOrder(examined, limit).orElse(null)) {
+      finishThrough(inOrder == null ? addFromSegments(state, limit) : addFromFiles(inOrder, limit));
     }
-    sealIfFull();
     runs.open.mark();
     return true;
+  }
+
+  /** Returns the last transaction that it has come to. */
+  private long addFromSegments(View state, long limit) throws IOException {
+    AppendedRows stretch = AppendedRows.read(state, examined, limit, MOST_REBUILT_BYTES);
+    for (AppendedRows.Appended row : stretch.rows()) {
+      addStored(row.key(), row.stored());
+    }
+    return stretch.through();
+  }
+
+  /** Returns the last transaction that it has come to. It holds one row at a time. */
+  private long addFromFiles(Cursor inOrder, long limit) throws IOException {
+    for (long bytes = 0; inOrder.next(); ) {
+      byte[] key = inOrder.key();
+      Versioned row = inOrder.value();
+      if (bytes >= MOST_REBUILT_BYTES && row.seqno() > examined + 1) {
+        return row.seqno() - 1;
+      }
+      addStored(key, row);
+      bytes += key.length + row.value().length;
+    }
+    return limit;
   }
 
   /** Whether the next rows lie in the record's files, which give them faster than the log does. */
@@ -140,7 +153,10 @@ final class ApplicationIndex implements AutoCloseable {
     return state.inCommitOrderAfter() <= examined && examined < state.position().seqno();
   }
 
-  private void addStored(byte[] storedKey, Versioned row) {
+  private void addStored(byte[] storedKey, Versioned row) throws IOException {
+    if (row.seqno() > examined + 1) {
+      finishThrough(row.seqno() - 1);
+    }
     Table table = tableOf(storedKey);
     if (table != null) {
       runs.open.add(table, Space.userKey(storedKey), row.bytes(), row.term());
@@ -214,8 +230,12 @@ final class ApplicationIndex implements AutoCloseable {
     }
   }
 
-  private void sealIfFull() throws IOException {
-    if (runs.open.size() >= postingsInRun) {
+  /**
+   * Notes that all rows through a transaction are in, and writes the open run out if it is full.
+   */
+  private void finishThrough(long seqno) throws IOException {
+    examined = seqno;
+    if (runs.open.size() >= postingsInRun || runs.open.keyBytes() >= KEY_BYTES_IN_RUN) {
       seal();
     }
   }

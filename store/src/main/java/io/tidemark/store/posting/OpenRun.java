@@ -33,6 +33,7 @@ final class OpenRun implements PostingRun {
   private final PostingLog[] logs;
 
   private int count;
+  private long keyBytes;
   private int postingsAtMark;
   private long firstSeqno = Long.MAX_VALUE;
 
@@ -77,6 +78,11 @@ final class OpenRun implements PostingRun {
 
   int size() {
     return count;
+  }
+
+  /** The size of all postings' keys. */
+  long keyBytes() {
+    return keyBytes;
   }
 
   /** That of its first posting. There must be one. */
@@ -157,7 +163,10 @@ final class OpenRun implements PostingRun {
 
   private void post(byte[] key, int hash, long amount, int joinFrom) {
     firstSeqno = Math.min(firstSeqno, seqno);
-    count += logs[logOf(hash)].post(key, hash, seqno, numberAndTag, amount, joinFrom) ? 1 : 0;
+    if (logs[logOf(hash)].post(key, hash, seqno, numberAndTag, amount, joinFrom)) {
+      count++;
+      keyBytes += key.length;
+    }
   }
 
   private static int hashOf(byte[] key) {

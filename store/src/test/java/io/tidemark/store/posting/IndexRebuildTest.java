@@ -1,0 +1,120 @@
+package io.tidemark.store.posting;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.Application;
+import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.RecordIndexer;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Table;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.View;
+import io.tidemark.store.engine.rocks.Rig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a rebuild holds in memory, and does in one step, does not grow with the transactions. */
+class IndexRebuildTest {
+  private static final Table SALES = Table.of("sales", Table.Layout.RECORD);
+  private static final Bytes TILL = Bytes.utf8("till/");
+
+  private record Tills(Bytes listedUnder) implements Application, RecordIndexer {
+    @Override
+    public String name() {
+      return "tills";
+    }
+
+    @Override
+    public List<Table> tables() {
+      return List.of(SALES);
+    }
+
+    @Override
+    public List<Procedure<?>> procedures() {
+      return List.of();
+    }
+
+    @Override
+    public int version() {
+      return 1;
+    }
+
+    @Override
+    public void index(Table table, Bytes key, Bytes value, Postings postings) {
+      postings.list(listedUnder, 1);
+    }
+  }
+
+  private record Rebuilt(int steps, int files, int rows) {}
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFullRunIsWrittenOutAfterAnyTransaction(boolean fromRecordFiles) throws IOException {
+    try (Rig rig = history(fromRecordFiles, 10, 1000, 1)) {
+      assertThat(rebuild(rig, TILL, 2000)).isEqualTo(new Rebuilt(1, 5, 10_000));
+    }
+  }
+
+  @Test
+  void longKeysFillARunSooner() throws IOException {
+    try (Rig rig = history(true, 3, 40_000, 1)) {
+      Rebuilt rebuilt = rebuild(rig, Bytes.utf8("k".repeat(RecordIndexer.KEY_BYTES)), 480_000);
+
+      assertThat(rebuilt).isEqualTo(new Rebuilt(1, 1, 120_000));
+    }
+  }
+
+  @Test
+  void aStepEndsAfterSoManyBytesOfRowsAndTheNextGoesOnFromThere() throws IOException {
+    try (Rig rig = history(true, 10, 7, 1 << 20)) {
+      assertThat(rebuild(rig, TILL, 2000)).isEqualTo(new Rebuilt(2, 0, 70));
+    }
+  }
+
+  private Rig history(boolean isDated, int transactions, int rowsInEach, int valueBytes) {
+    var rig = new Rig(folder.resolve("state"), Rig.SMALLEST);
+    rig.isDated = isDated;
+    for (int seqno = 1; seqno <= transactions; seqno++) {
+      long stamp = seqno;
+      var _ =
+          rig.commit(
+              writer -> {
+                for (int row = 0; row < rowsInEach; row++) {
+                  Bytes key = RecordKey.of(TILL, stamp, row);
+                  writer.insert(Space.of(SALES).key(key), new byte[valueBytes]);
+                }
+              });
+    }
+    var _ = rig.engine.flush();
+    return rig;
+  }
+
+  private Rebuilt rebuild(Rig rig, Bytes listedUnder, int postingsInRun) throws IOException {
+    var tills = new Tills(listedUnder);
+    List<RunFile> files = new ArrayList<>();
+    int steps = 0;
+    int rows;
+    try (View state = rig.engine.view();
+        var index =
+            new ApplicationIndex(
+                tills, tills, folder.resolve("tills"), postingsInRun, state, files::add)) {
+      while (index.rebuildFrom(state)) {
+        steps++;
+      }
+      rows = index.view(0, state.position().seqno()).rowsAfter(listedUnder, 0, 200_000).size();
+    }
+    for (RunFile file : files) {
+      file.close();
+    }
+    return new Rebuilt(steps, files.size(), rows);
+  }
+}
