@@ -15,9 +15,11 @@ Neither did a real take-over after `init --new-authority`, as a test in that com
 A node must stop when its archive contradicts it, since that is how it notices lost commits. A signature would delay the stop, and each real record that lacks one would cost commits.
 A forged stop loses nothing, and [deleting the record](../../docs/archive.md#rehearsals-and-take-overs) ends it.
 
-**Revocations.** A restore [refuses a forged one](archived-revocation-can-be-edited.md). A running node still applies it in a `recover`, and for 30 days after its cluster's take-over. It cannot tell it from one that a node of 0.3.0 has archived, and has nobody to ask.
+**Revocations.** A restore [refuses a forged one](archived-revocation-can-be-edited.md). A node of 0.4.0 still applied it in a `recover`, and for 30 days after its cluster's take-over, since it could not tell it from one that a node of 0.3.0 had archived.
 
 A try that was not kept had `ArchiveCycle.revocationKeys` pass over those without a valid signature. It then also dropped real ones: an unsigned one, as 0.3.0 stores them (`RecoveredArchiveTest.aRecoveryTakesNoCertificatesThatAnotherRestoreRevoked` failed), and a signed one that was read under another authority.
-To drop a real revocation lets a thief back in, and to apply a forged one shuts a bank out. A cure needs a record in the cluster's own state that its archive has never had an unsigned revocation, since the forger could delete one in the archive. That was not built.
+To drop a real revocation lets a thief back in, and to apply a forged one shuts a bank out. It seemed that a cure needed a record in the cluster's own state that its archive has never had an unsigned revocation.
 
-**Tests.** `ArchiveKeyTest.aTakeOverThatNoNodeHasSignedStopsNobody` and `aRecoveryAppliesNoRevocationThatNoNodeHasSigned`, which are expected to fail.
+That half is now fixed without one. After such a recovery only administrators are served until one confirms the revocations, so there is somebody to ask. `recover` lists the unsigned ones and does not apply them (`ArchivedRevocations`). It refuses a caller whom one of them names, since a thief must not judge his own revocation. To keep that list empty, each node stores again, signed, any revocation of its cluster whose object is unsigned.
+
+**Tests.** `ArchiveKeyTest.aTakeOverThatNoNodeHasSignedStopsNobody` is expected to fail. `ArchiveKeyTest.aRecoveryAppliesNoRevocationThatNoNodeHasSigned` failed before the fix, and `LostRevocationIT.revokeSucceedsOnlyOnceTheArchiveHasItAndRecoverAppliesOnlySignedOnes` shows it on real nodes.

@@ -51,7 +51,7 @@ are the same whether or not it was made. That assumed that only they hold eviden
 1. **`revoke` succeeds only once the archive has it,** and a recovery that may lose commits reads the archive's revocations. They are objects of their own, so they outlast a log that is given up.
 2. **After such a recovery, only administrators are served until one confirms the list.** The recovery adds a key `lost/ID` to the revocations that it puts in force, and the confirmation commits `confirmed/ID`.
 
-The tests are `LostRevocationIT.revokeSucceedsOnlyOnceTheArchiveHasItAndRecoverReadsItThere` and `LostRevocationIT.aRevocationThatNoDiskRemembersCanBeRepeatedBeforeAnyBankIsServed`.
+The tests are `LostRevocationIT.revokeSucceedsOnlyOnceTheArchiveHasItAndRecoverAppliesOnlySignedOnes` and `LostRevocationIT.aRevocationThatNoDiskRemembersCanBeRepeatedBeforeAnyBankIsServed`.
 The cost is one more command in a rare emergency, and a `revoke` that reports failure while the archive is down.
 
 | Rejected | Why |

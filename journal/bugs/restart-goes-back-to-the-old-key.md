@@ -1,6 +1,6 @@
 # A restart took a node back to the key from before a rotation
 
-Kind: security. State: partly fixed.
+Kind: security. State: fixed.
 
 ## Who found it
 
@@ -20,10 +20,14 @@ Once a node finds that its peers have the newest key, it notes that key's ID in 
 
 Always starting with the newest key would be simpler, but a node whose file was copied first would then write what no other can read.
 
-A node that has not yet found that its peers have the key still gives a silent one 30 s after its start, and uses the head's key meanwhile. So does one whose note is lost. A full disk does not delay the new key, and the note is tried again every 2 s.
+A full disk does not delay the new key, and the note is tried again every 2 s.
 
-## The test
+## A node without the note
 
-`ArchiveKeyTest.butNeverWithOneThatItHasLeft`.
+A second tester (a model) saw the old key return once after an upgrade from 0.3.0, which leaves no note. An emptied or added node has none either, and one that was down during the rotation has an old one. Each used the head's key for the 30 s that it gives a silent peer.
 
-A second tester (a model) saw the old key return once after an upgrade from 0.3.0, which leaves no note. `ArchiveKeyTest.norIfItHasNoNoteOfThat` is expected to fail. No fix for that has been tried.
+Neither key is safe to guess, so such a node now guesses none. While its file has a newer key than its note, it archives nothing until every peer has answered, one says that it lacks the key, or the 30 s end. It still looks at the archive, so no roll call waits for this. The cost is up to 30 s of delay in that node's archiving, once for each rotation and only beside a silent peer.
+
+## The tests
+
+`ArchiveKeyTest.aNodeThatStartsNeverGoesBackToAKeyThatItHasLeft` and `aNodeWithNoNoteOfItsKeyArchivesNothingUntilItsPeersHaveAnswered`.

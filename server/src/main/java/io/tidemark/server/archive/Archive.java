@@ -251,7 +251,7 @@ public record Archive(
     }
   }
 
-  private static Map.Entry<Bytes, Bytes> rowIn(ArchiveKey.Content revocation) {
+  static Map.Entry<Bytes, Bytes> rowIn(ArchiveKey.Content revocation) {
     var in = new ByteReader(revocation.plain().array());
     return Map.entry(
         Bytes.wrap(in.getBytes(in.getLength())), Bytes.wrap(in.getBytes(in.remaining())));
@@ -416,20 +416,22 @@ public record Archive(
   }
 
   /** Saves a row of the table of revocations, apart from the log so that every restore finds it. */
-  void putRevocation(Bytes rowKey, Bytes value) throws IOException {
+  public void putRevocation(Bytes rowKey, Bytes value) throws IOException {
     var row = new ByteWriter(64).putSized(rowKey.array(), 0, rowKey.length());
     put(revocationName(rowKey), row.put(value.array(), 0, value.length()).toArray());
   }
 
   /**
-   * Saves it again if it is damaged or gone, or if a restore has stored its own under that name.
-   * That happens to the nodes of a cluster whose take-over was undone.
+   * Saves a revocation again if it is damaged, gone or unsigned, or if a restore has stored its own
+   * under that name. The last happens to the nodes of a cluster whose take-over was undone.
    */
   void mendRevocation(Bytes rowKey, Bytes value, Consumer<IOException> onDamage)
       throws IOException {
     try {
-      if (isARestoresOwn(rowIn(contentOf(revocationName(rowKey))))
-          && !isARestoresOwn(Map.entry(rowKey, value))) {
+      String name = revocationName(rowKey);
+      ArchiveKey.Content stored = contentOf(name);
+      if (!isARestoresOwn(Map.entry(rowKey, value))
+          && (isARestoresOwn(rowIn(stored)) || key.lacksSignature(name, stored))) {
         putRevocation(rowKey, value);
       }
     } catch (RefusedException _) {
@@ -484,18 +486,22 @@ public record Archive(
 
   /** The revocations of all incarnations, by their keys. */
   public Map<Bytes, Bytes> revocations() throws IOException {
-    return revocationsOtherThan(List.of());
+    Map<Bytes, Bytes> rows = new TreeMap<>();
+    revocationObjectsOtherThan(List.of())
+        .forEach((rowKey, content) -> rows.put(rowKey, rowIn(content).getValue()));
+    return rows;
   }
 
   /** Each object takes a request, so those with known keys are not read. */
-  Map<Bytes, Bytes> revocationsOtherThan(Iterable<String> known) throws IOException {
+  Map<Bytes, ArchiveKey.Content> revocationObjectsOtherThan(Iterable<String> known)
+      throws IOException {
     var names = new TreeSet<>(listAll(revocationFolder()));
     known.forEach(rowKey -> names.remove(revocationName(Bytes.utf8(rowKey))));
-    Map<Bytes, Bytes> rows = new TreeMap<>();
+    Map<Bytes, ArchiveKey.Content> rows = new TreeMap<>();
     for (String name : names) {
       try {
-        Map.Entry<Bytes, Bytes> row = rowIn(contentOf(name));
-        rows.put(row.getKey(), row.getValue());
+        ArchiveKey.Content content = contentOf(name);
+        rows.put(rowIn(content).getKey(), content);
       } catch (DamagedObjectException e) {
         throw new IOException(
             e.getMessage()

@@ -138,7 +138,7 @@ final class ArchiveAccess {
   }
 
   static IOException notThere() {
-    return new IOException(
+    return new AbsentArchiveException(
         "this cluster's archive is not there; mount it, or correct the url. For an archive that is"
             + " new or lost, run 'tidemark archive move'");
   }

@@ -22,10 +22,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /**
  * One node's duty cycle on the archive. It finds out whether it may write there, and then stores
@@ -37,6 +37,7 @@ public final class ArchiveCycle {
   static final Duration BUSY_PAUSE = Duration.ofSeconds(1);
   static final Duration IDLE_PAUSE = Duration.ofSeconds(3);
   private static final Duration STARTING_PAUSE = Duration.ofMillis(200);
+  private static final long FOUNDING_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** This node's way along one of the archive's {@linkplain Epochs parts}. */
   record Writer(Archive part, Archiver archiver, Bookmark bookmark) {}
@@ -49,6 +50,7 @@ public final class ArchiveCycle {
   private final LogReader log;
   private final Executor helpers;
   private final Set<String> savedRevocations = new HashSet<>();
+  private OptionalLong firstLookNanos = OptionalLong.empty();
   private volatile long revocationsSeqno;
   private volatile Writer writer;
 
@@ -110,7 +112,9 @@ public final class ArchiveCycle {
           || terms.lastTerm() <= Math.max(terms.incarnation().term(), archive.incarnation())) {
         return STARTING_PAUSE;
       }
-      watch.look(self(ancestry, replicaStatus), before);
+      if (!look(self(ancestry, replicaStatus), before)) {
+        return BUSY_PAUSE;
+      }
       Stop stop = replicaStatus.stop();
       if (stop != null && watch.allows(Use.WRITES)) {
         Succession.of(archive).noteFork(stop.forkedTerm());
@@ -124,7 +128,7 @@ public final class ArchiveCycle {
       if (!watch.allows(Use.WRITES) || !isInItsPart() || lackedEnd().isPresent()) {
         return BUSY_PAUSE;
       }
-      if (!replicaStatus.serving()) {
+      if (!replicaStatus.serving() || archive.key().isInDoubt()) {
         return STARTING_PAUSE;
       }
       saveRevocations(revocations.get());
@@ -145,6 +149,24 @@ public final class ArchiveCycle {
       if (!archiver.progress().through().equals(before)) {
         current.bookmark.write(archiver.progress().through());
       }
+    }
+  }
+
+  /** False while a founder may be about to begin the archive, whose absence is then no fault. */
+  private boolean look(ArchiveAccess.Self self, TxId checked) throws IOException {
+    if (firstLookNanos.isEmpty()) {
+      firstLookNanos = OptionalLong.of(host.nowNanos());
+    }
+    try {
+      watch.look(self, checked);
+      return true;
+    } catch (AbsentArchiveException e) {
+      if (archive.incarnation() > 0
+          || self.hasArchived()
+          || host.nowNanos() - firstLookNanos.getAsLong() >= FOUNDING_NANOS) {
+        throw e;
+      }
+      return false;
     }
   }
 
@@ -246,23 +268,9 @@ public final class ArchiveCycle {
     return revocationsSeqno;
   }
 
-  /**
-   * The keys of the archive's revocations, but for the known ones. A certificate that a restore has
-   * revoked is left out too: no recovery can lose its own restore, and another cluster's has
-   * revoked this one's nodes.
-   */
-  public Set<String> revocationKeys(Set<String> known) throws IOException {
-    return revocationKeys(archive, known);
-  }
-
-  static Set<String> revocationKeys(Archive archive, Set<String> known) throws IOException {
-    if (Succession.of(archive).isEmpty()) {
-      throw ArchiveAccess.notThere();
-    }
-    return archive.revocationsOtherThan(known).entrySet().stream()
-        .filter(row -> !Archive.isARestoresOwn(row))
-        .map(row -> row.getKey().asUtf8())
-        .collect(Collectors.toSet());
+  /** The archive's revocations, but for those with known keys. */
+  public ArchivedRevocations revocations(Set<String> known) throws IOException {
+    return ArchivedRevocations.in(archive, known);
   }
 
   ArchiveWatch watch() {
@@ -278,6 +286,7 @@ public final class ArchiveCycle {
   boolean mayWrite() {
     return watch.allows(Use.WRITES)
         && host.replicaStatus().serving()
+        && !archive.key().isInDoubt()
         && isInItsPart()
         && aheadBy().isEmpty();
   }

@@ -40,7 +40,7 @@ public final class ArchiveKey {
   /** An object's plain bytes, and the note that vouches for them or else nothing. */
   record Content(Bytes plain, Bytes note) {}
 
-  private record Keys(Keyring ring, DataKey writing) {}
+  private record Keys(Keyring ring, DataKey writing, boolean isInDoubt) {}
 
   private final AtomicReference<Keys> keys;
   private final ObjectSignatures signatures;
@@ -51,7 +51,7 @@ public final class ArchiveKey {
   }
 
   ArchiveKey(Keyring ring) {
-    this(new AtomicReference<>(new Keys(ring, ring.newest())), ObjectSignatures.NONE);
+    this(new AtomicReference<>(new Keys(ring, ring.newest(), false)), ObjectSignatures.NONE);
   }
 
   public static ArchiveKey generate() {
@@ -89,11 +89,22 @@ public final class ArchiveKey {
   }
 
   void readWith(Keyring ring) {
-    keys.updateAndGet(before -> new Keys(ring, before.writing));
+    keys.updateAndGet(before -> new Keys(ring, before.writing, before.isInDoubt));
   }
 
   void writeWith(DataKey writing) {
-    keys.updateAndGet(before -> new Keys(before.ring, writing));
+    keys.updateAndGet(before -> new Keys(before.ring, writing, before.isInDoubt));
+  }
+
+  /**
+   * Whether the other nodes may have left the {@link #writing} key, so that nothing is archived.
+   */
+  boolean isInDoubt() {
+    return current().isInDoubt();
+  }
+
+  void setInDoubt(boolean isInDoubt) {
+    keys.updateAndGet(before -> new Keys(before.ring, before.writing, isInDoubt));
   }
 
   /** That of the first key, which no rotation changes. */
@@ -118,6 +129,11 @@ public final class ArchiveKey {
   /** See {@link ObjectSignatures#vouchesFor}. */
   boolean isSigned(String name, Content content) {
     return signatures.vouchesFor(name, content);
+  }
+
+  /** Whether signatures are checked here, and no node is shown to have stored a revocation. */
+  boolean lacksSignature(String name, Content content) {
+    return signatures.signers() != null && !isSigned(name, content);
   }
 
   byte[] seal(String name, Content content) throws IOException {

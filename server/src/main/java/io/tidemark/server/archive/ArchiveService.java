@@ -102,7 +102,7 @@ public interface ArchiveService extends AutoCloseable {
    * The keys of the archive's revocations, but for the known ones. It fails as {@code UNAVAILABLE}
    * if they cannot be read.
    */
-  CompletableFuture<Set<String>> readRevocations(Set<String> known);
+  CompletableFuture<ArchivedRevocations> readRevocations(Set<String> known);
 
   Optional<ArchiveStatus> status();
 

@@ -169,7 +169,7 @@ final class FolderStore implements ObjectStore {
 
   private void requireLandmark() throws IOException {
     if (!Files.isDirectory(landmark)) {
-      throw new IOException(
+      throw new AbsentArchiveException(
           "the folder %s is not there; mount it. For an archive that is new or lost, run 'tidemark archive move'"
               .formatted(landmark));
     }

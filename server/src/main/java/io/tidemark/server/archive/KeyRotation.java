@@ -10,32 +10,44 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * Lets a running node take up a changed file of keys. The node reads with a new key at once, and
  * writes with it once the other nodes could read that. From then on it never writes with an older
- * key, which may have leaked. A note on its disk sees to that after a restart. Thread-safe.
+ * key, which may have leaked. A note on its disk sees to that after a restart. A node that starts
+ * with a newer key than it has noted archives nothing until it has asked the others. Thread-safe.
  */
 final class KeyRotation {
   private static final Duration PAUSE = Duration.ofSeconds(2);
+  private static final Duration DOUBTING_PAUSE = Duration.ofMillis(200);
   private static final FileEnvelope FORMAT = new FileEnvelope("TMWK", 1, "ID of the writing key");
+
+  /** What the other nodes say of a key. Of several answers, the last in this order counts. */
+  enum Answer {
+    /** Every one that answers has it. */
+    HELD,
+    /** One is silent, and may only be opening its link. */
+    AWAITED,
+    LACKED
+  }
 
   private final Path file;
   private final ArchiveKey key;
-  private final Predicate<String> peersHold;
+  private final Function<String, Answer> askPeers;
   private final MetaFile<String> note;
 
   /** The ID of the newest key that the other nodes were found to have. */
   private volatile String agreed;
 
-  /** {@code peersHold} says whether every other node that answers has the key of an ID. */
-  KeyRotation(Path file, ArchiveKey key, Disk notes, Predicate<String> peersHold) {
+  /** {@code askPeers} asks the other nodes for the key of an ID. */
+  KeyRotation(Path file, ArchiveKey key, Disk notes, Function<String, Answer> askPeers) {
     this.file = file;
     this.key = key;
-    this.peersHold = peersHold;
+    this.askPeers = askPeers;
     note = MetaFile.ofText(notes, "writing-key", FORMAT, id -> id, id -> id);
     agreed = note.read().ifSound().orElse(key.ring().ids().getFirst());
+    key.setInDoubt(!key.ring().newest().id().equals(agreed));
   }
 
   /**
@@ -84,6 +96,15 @@ final class KeyRotation {
 
   /** Looks at the file, and returns how long to pause. After a failure the old keys stay in use. */
   Duration step() throws IOException {
+    try {
+      readFile();
+    } finally {
+      chooseKey();
+    }
+    return key.isInDoubt() ? DOUBTING_PAUSE : PAUSE;
+  }
+
+  private void readFile() throws IOException {
     Keyring found = Keyring.read(file);
     if (!found.isStoredLike(key.ring())) {
       if (!found.continues(key.ring())) {
@@ -95,11 +116,20 @@ final class KeyRotation {
       found.requireUsable();
       key.readWith(found);
     }
+  }
+
+  private void chooseKey() {
     Keyring ring = key.ring();
+    if (ring.keys().size() == 1) {
+      return;
+    }
     String newest = ring.newest().id();
-    if (ring.keys().size() > 1 && (newest.equals(agreed) || peersHold.test(newest))) {
+    Answer answer = newest.equals(agreed) ? Answer.HELD : askPeers.apply(newest);
+    if (answer == Answer.HELD) {
       agreeOn(ring.newest()); // At every step, as the disk may have been too full for the note.
     }
-    return PAUSE;
+    if (answer != Answer.AWAITED) {
+      key.setInDoubt(false);
+    }
   }
 }

@@ -4,6 +4,7 @@ import static io.tidemark.server.archive.ArchiveCycle.BUSY_PAUSE;
 import static io.tidemark.server.archive.ArchiveCycle.IDLE_PAUSE;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.RateLimiter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Bytes;
@@ -178,7 +179,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     cycle = new ArchiveCycle(archive, settings, new FileDisk(folder), log, this, threads);
     watch = cycle.watch();
     rotation =
-        new KeyRotation(settings.key(), archive.key(), new FileDisk(folder), this::peersHold);
+        new KeyRotation(settings.key(), archive.key(), new FileDisk(folder), this::askPeersFor);
 
     archived = new ArchivedLog(forReaders, this::damaged);
 
@@ -438,7 +439,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   }
 
   @Override
-  public CompletableFuture<Set<String>> readRevocations(Set<String> known) {
+  public CompletableFuture<ArchivedRevocations> readRevocations(Set<String> known) {
     var keys = CompletableFuture.supplyAsync(() -> revocationKeys(known), threads);
     CompletableFuture.delayedExecutor(REVOCATIONS_WAIT.toNanos(), TimeUnit.NANOSECONDS)
         .execute(
@@ -446,9 +447,9 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     return keys;
   }
 
-  private Set<String> revocationKeys(Set<String> known) {
+  private ArchivedRevocations revocationKeys(Set<String> known) {
     try {
-      return cycle.revocationKeys(known);
+      return cycle.revocations(known);
     } catch (IOException e) {
       throw TidemarkException.unavailable(ArchiveHealth.reasonOf(e));
     }
@@ -658,18 +659,25 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
    * A node that does not answer holds nothing up. It names the key that it lacks once it is back.
    * Just after a start, though, silence only means that the links are still opening.
    */
-  private boolean peersHold(String keyId) {
+  private KeyRotation.Answer askPeersFor(String keyId) {
     boolean hasLinks = clock.getAsLong() - startedNanos > PLACE_RETRY.toNanos();
+    KeyRotation.Answer ofSilence = hasLinks ? KeyRotation.Answer.HELD : KeyRotation.Answer.AWAITED;
     byte[] question = Bytes.utf8(KEY_QUESTION + keyId).array();
     return members().stream()
         .map(Overview.Member::name)
         .filter(member -> !member.equals(config.name()))
-        .allMatch(
+        .map(
             peer ->
                 tokens
                     .call(peer, question, TOKEN_WAIT)
-                    .handle((reply, thrown) -> thrown != null ? hasLinks : reply.length > 0)
-                    .join());
+                    .thenApply(
+                        reply ->
+                            reply.length > 0 ? KeyRotation.Answer.HELD : KeyRotation.Answer.LACKED)
+                    .exceptionally(_ -> ofSilence))
+        .toList()
+        .stream()
+        .map(CompletableFuture::join)
+        .reduce(KeyRotation.Answer.HELD, Comparators::max);
   }
 
   /** Repeats another node's question for a yes, and answers with nothing for a no. */

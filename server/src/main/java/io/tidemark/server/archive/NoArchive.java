@@ -89,8 +89,8 @@ record NoArchive(LogReader local, AtomicReference<ArchiveEvidence> heard)
   }
 
   @Override
-  public CompletableFuture<Set<String>> readRevocations(Set<String> known) {
-    return CompletableFuture.completedFuture(Set.of());
+  public CompletableFuture<ArchivedRevocations> readRevocations(Set<String> known) {
+    return CompletableFuture.completedFuture(ArchivedRevocations.NONE);
   }
 
   @Override

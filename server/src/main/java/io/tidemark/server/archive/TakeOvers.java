@@ -160,11 +160,12 @@ final class TakeOvers {
   }
 
   private void takeUpRevocationsAt(URI place) throws IOException {
-    takeUp(heir.visit(place, parents -> ArchiveCycle.revocationKeys(parents, revocations.keys())));
+    takeUp(
+        heir.visit(place, parents -> ArchivedRevocations.in(parents, revocations.keys()).signed()));
   }
 
   private void takeUpRevocations(Archive source) throws IOException {
-    takeUp(ArchiveCycle.revocationKeys(source, revocations.keys()));
+    takeUp(ArchivedRevocations.in(source, revocations.keys()).signed());
   }
 
   /** A node of the parent may have had the name of one of this cluster's. */

@@ -21,15 +21,17 @@ import io.tidemark.server.provenance.SigningNode;
 import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rotation of the archive's keys, and its objects' signatures. */
@@ -148,7 +150,8 @@ class ArchiveKeyTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void butNeverWithOneThatItHasLeft(boolean startedWithTheNewKey) throws IOException {
+  void aNodeThatStartsNeverGoesBackToAKeyThatItHasLeft(boolean startedWithTheNewKey)
+      throws IOException {
     new ChunkHead(LogPosition.ORIGIN, 0, 0, Bytes.EMPTY).put(under(first), "n2", true);
     Keyring second = first.withNewKey();
     second.write(folder.resolve("archive.key"));
@@ -160,21 +163,37 @@ class ArchiveKeyTest {
     assertThat(restarted.key().writing().id()).isEqualTo(second.newest().id());
   }
 
-  @Test
-  @KnownIssue(
-      value = "A node that has no note of its key goes by the archive's newest head",
-      failsWith = "its key")
-  void norIfItHasNoNoteOfThat() throws IOException {
-    new ChunkHead(LogPosition.ORIGIN, 0, 0, Bytes.EMPTY).put(under(first), "n2", true);
+  @ParameterizedTest
+  @EnumSource(names = {"HELD", "LACKED"})
+  void aNodeWithNoNoteOfItsKeyArchivesNothingUntilItsPeersHaveAnswered(KeyRotation.Answer answer)
+      throws IOException {
     Keyring second = first.withNewKey();
     second.write(folder.resolve("archive.key"));
-    var _ = rotationOf(new ArchiveKey(first), true).step();
-    Files.delete(folder.resolve("notes/writing-key"));
-    Archive restarted = under(second);
+    Archive archive = under(first);
+    var cluster =
+        new ArchivedCluster(
+                archive, new MemoryEngine(), LogPosition.ORIGIN, null, new Random(1), folder)
+            .withCycles();
+    new NewArchive(cluster.nodes.getFirst().notes).grant();
+    cluster.commit();
+    cluster.settle();
+    Set<String> before = Set.copyOf(store.objects.keySet());
+    archive.key().readWith(second);
+    var said = new AtomicReference<>(KeyRotation.Answer.AWAITED);
+    KeyRotation rotation = rotationOf(archive.key(), _ -> said.get());
+    assertThat(rotation.resume(archive)).isTrue();
 
-    var _ = rotationOf(restarted.key(), false).resume(restarted);
+    var _ = rotation.step();
+    cluster.commit();
+    cluster.runFor(25);
+    assertThat(store.objects).containsOnlyKeys(before);
 
-    assertThat(restarted.key().writing().id()).as("its key").isEqualTo(second.newest().id());
+    said.set(answer);
+    var _ = rotation.step();
+    cluster.settle();
+    String last = store.names("/log/").getLast();
+    assertThat(archive.key().keyOf(last, store.get(last)).id())
+        .isEqualTo((answer == KeyRotation.Answer.HELD ? second : first).newest().id());
   }
 
   @Test
@@ -232,9 +251,6 @@ class ArchiveKeyTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A recovery or a take-over applies an archived revocation that no node has signed",
-      failsWith = "the revocations to apply")
   void aRecoveryAppliesNoRevocationThatNoNodeHasSigned() throws IOException {
     Archive node = asANodeOf(authority);
     var cluster =
@@ -245,13 +261,21 @@ class ArchiveKeyTest {
     cluster.commit();
     cluster.settle();
     node.putRevocation(Bytes.utf8("name/north"), Bytes.utf8("admin"));
-    assertThat(ArchiveCycle.revocationKeys(node, Set.of())).containsOnly("name/north");
-
     under(first).putRevocation(Bytes.utf8("name/south"), Bytes.utf8("admin"));
 
-    assertThat(ArchiveCycle.revocationKeys(node, Set.of()))
-        .as("the revocations to apply")
-        .containsOnly("name/north");
+    assertThat(ArchivedRevocations.in(node, Set.of()))
+        .isEqualTo(new ArchivedRevocations(Set.of("name/north"), Set.of("name/south")));
+  }
+
+  @Test
+  void aNodeSignsTheRevocationsOfItsClusterThatAnEarlierReleaseArchived() throws IOException {
+    Archive node = asANodeOf(authority);
+    KeyClaim.make(node);
+    under(first).putRevocation(Bytes.utf8("name/north"), Bytes.utf8("admin"));
+
+    node.mendRevocation(Bytes.utf8("name/north"), Bytes.utf8("admin"), _ -> {});
+
+    assertThat(ArchivedRevocations.in(node, Set.of()).signed()).containsOnly("name/north");
   }
 
   @Test
@@ -344,8 +368,12 @@ class ArchiveKeyTest {
   }
 
   private KeyRotation rotationOf(ArchiveKey key, boolean peersHold) {
+    return rotationOf(key, _ -> peersHold ? KeyRotation.Answer.HELD : KeyRotation.Answer.LACKED);
+  }
+
+  private KeyRotation rotationOf(ArchiveKey key, Function<String, KeyRotation.Answer> peers) {
     var notes = new FileDisk(folder.resolve("notes"));
-    return new KeyRotation(folder.resolve("archive.key"), key, notes, _ -> peersHold);
+    return new KeyRotation(folder.resolve("archive.key"), key, notes, peers);
   }
 
   private Archive under(Keyring ring) {

@@ -271,7 +271,7 @@ class RecoveredArchiveTest {
     archive.putRevocation(Bytes.utf8("0b"), Bytes.utf8("admin"));
     archive.putRevocation(Bytes.utf8("name/north"), Hindsight.BY_RESTORE);
 
-    assertThat(cycleOf(old).revocationKeys(Set.of())).containsOnly("0b", "name/north");
+    assertThat(cycleOf(old).revocations(Set.of()).signed()).containsOnly("0b", "name/north");
   }
 
   @Test
@@ -281,7 +281,9 @@ class RecoveredArchiveTest {
     archive.mendRevocation(Bytes.utf8("0a"), Bytes.utf8("admin"), old.damage::add);
     archive.mendRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE, old.damage::add);
 
-    assertThat(cycleOf(old).revocationKeys(Set.of())).as("the revocations").containsOnly("0a");
+    assertThat(cycleOf(old).revocations(Set.of()).signed())
+        .as("the revocations")
+        .containsOnly("0a");
   }
 
   @Test
@@ -294,7 +296,9 @@ class RecoveredArchiveTest {
 
     archive.mendRevocation(Bytes.utf8("0a"), Bytes.utf8("admin"), old.damage::add);
 
-    assertThat(cycleOf(old).revocationKeys(Set.of())).as("the revocations").containsOnly("0a");
+    assertThat(cycleOf(old).revocations(Set.of()).signed())
+        .as("the revocations")
+        .containsOnly("0a");
   }
 
   private ArchivedCluster recovered() {

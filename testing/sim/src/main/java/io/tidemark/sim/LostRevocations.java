@@ -150,7 +150,7 @@ final class LostRevocations {
           new Survivors(answers, Duration.ZERO)
               .keysInForce(
                   plan,
-                  archiving.of(asked).cycle().revocationKeys(Set.of()),
+                  archiving.of(asked).cycle().revocations(Set.of()).signed(),
                   new UUID(world.random().nextLong(), 0));
       cluster.nodes().forEach(node -> listsOf(node).revocations().takeUp(keys));
     } catch (IOException e) {

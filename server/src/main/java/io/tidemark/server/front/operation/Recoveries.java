@@ -1,5 +1,6 @@
 package io.tidemark.server.front.operation;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
@@ -48,6 +49,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Recoveries {
   private static final Logger LOG = LoggerFactory.getLogger(Recoveries.class);
+  private static final int MOST_LISTED = 1000;
   private static final String NOT_WAITING =
       "this node is not waiting for a roll call; nothing was done";
   private static final String CONFIRM_NEXT =
@@ -57,7 +59,7 @@ final class Recoveries {
   /**
    * The revocations that are known apart from the survivors' disks.
    *
-   * @param remark for the operator, if some could not be read
+   * @param remark for the operator, if some could not be read or are unsigned
    */
   private record Gathered(Set<String> keys, String remark) {}
 
@@ -115,8 +117,9 @@ final class Recoveries {
         .handle(
             (archived, thrown) -> {
               if (thrown == null) {
-                requireNotAmong(archived, caller);
-                return new Gathered(Sets.union(asked, archived), "");
+                requireNotAmong(archived.signed(), caller);
+                return new Gathered(
+                    Sets.union(asked, archived.signed()), remarkOn(archived.unsigned(), caller));
               }
               // The roll call would wait for such an archive anyway. Any other must not block it.
               String why = ClientErrors.explain(thrown).getMessage();
@@ -127,6 +130,22 @@ final class Recoveries {
               }
               return new Gathered(asked, ". The archive's revocations were NOT read (" + why + ")");
             });
+  }
+
+  /**
+   * An unsigned revocation may be forged or real, so somebody whom it does not name must judge it.
+   */
+  private static String remarkOn(Set<String> unsigned, Caller caller) {
+    if (Revocations.keysOf(caller).stream().anyMatch(unsigned::contains)) {
+      throw new TidemarkException(
+          ErrorCode.FORBIDDEN,
+          "the archive has a revocation of %s that no node has signed. Recover as another administrator, and check it"
+              .formatted(caller.principal().name()));
+    }
+    return unsigned.isEmpty()
+        ? ""
+        : ". The archive has %d revocations that no node has signed, which were NOT applied: %s. Repeat those that are real"
+            .formatted(unsigned.size(), String.join(", ", Iterables.limit(unsigned, MOST_LISTED)));
   }
 
   private CompletableFuture<String> goOn(

@@ -6,9 +6,13 @@ import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Nodes;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.server.archive.Archive;
+import io.tidemark.server.archive.ArchiveKey;
+import io.tidemark.server.archive.ObjectStore;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.RevokeRequest;
@@ -172,7 +176,7 @@ class LostRevocationIT {
   }
 
   @Test
-  void revokeSucceedsOnlyOnceTheArchiveHasItAndRecoverReadsItThere(@TempDir Path folder)
+  void revokeSucceedsOnlyOnceTheArchiveHasItAndRecoverAppliesOnlySignedOnes(@TempDir Path folder)
       throws IOException {
     var shell = new Shell(folder);
     var options = LocalCluster.options().voters(3).small().archiveInFolder(null);
@@ -193,8 +197,9 @@ class LostRevocationIT {
         cluster.powerOff(node);
         LocalCluster.delete(Path.of(cluster.file().node(node).data()));
       }
+      forgeRevocation(cluster, "honest");
       cluster.start(cluster.file().names());
-      recoverAtAnyLoss(shell);
+      assertThat(recoverAtAnyLoss(shell)).contains("NOT applied: name/honest.");
 
       assertThat(answersTo(cluster, "archived"))
           .hasSize(3)
@@ -205,8 +210,18 @@ class LostRevocationIT {
     }
   }
 
+  /** As somebody can who has only the archive's key. */
+  private static void forgeRevocation(LocalCluster cluster, String bank) throws IOException {
+    Path root = cluster.folder().root();
+    var key = ArchiveKey.read(root.resolve("certs").resolve(ArchiveKey.FILE_NAME));
+    try (var store = ObjectStore.open(root.resolve("archive").toUri())) {
+      new Archive(store, key, cluster.file().authority().cluster(), 0)
+          .putRevocation(Bytes.utf8("name/" + bank), Bytes.utf8("admin"));
+    }
+  }
+
   /** Gives up whichever commits the archive's log turns out to prove. */
-  private static void recoverAtAnyLoss(Shell shell) throws IOException {
+  private static String recoverAtAnyLoss(Shell shell) throws IOException {
     String recover = "tidemark recover --dir c --accept-risk east-1 central-1 west-1 ";
     shell.eventually("tidemark status --dir c", "an operator");
     Shell.Result result = shell.run(recover);
@@ -215,6 +230,7 @@ class LostRevocationIT {
       result = shell.run(recover + (advice.find() ? advice.group() : ""));
     }
     result.succeeded();
+    return result.output();
   }
 
   private static void confirm(Shell shell, LocalCluster cluster) throws IOException {
