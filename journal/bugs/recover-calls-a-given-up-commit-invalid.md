@@ -1,6 +1,6 @@
 # `recover` called a commit that it gave up Invalid
 
-Kind: wrong answer. State: fixed for a cluster that was once recovered or restored, and open for images from before the upgrade.
+Kind: wrong answer. State: fixed.
 
 **Found by** an independent tester (a model), on real nodes.
 
@@ -16,5 +16,7 @@ Kind: wrong answer. State: fixed for a cluster that was once recovered or restor
 
 **Cost.** After such a recovery, IDs that became Invalid since the earlier one get `LOST` too, even if no node went back.
 
-**What stays open.** A second independent tester (a model) showed the same on real nodes at ca14e2907, with images from before the upgrade from 0.3.0. Their elections are not dated either. `DatedTermsTest.andAlsoOnImagesFromBeforeTheUpgrade` is the known issue.
-No fix has been tried. The one that is left is to reach back also if the log's own last term is undated. That has the cost above for every cluster whose majority has never restarted.
+**It came back.** A second independent tester (a model) showed the same on real nodes at ca14e2907, with images from before the upgrade from 0.3.0. Their elections are not dated either.
+
+**Second fix.** The rule that was not chosen above now holds for every cluster: any given-up head of a term that the log lacks makes the recovery reach back. Guessing which clusters have undated terms had failed once, and the cost is harmless, since `LOST` and Invalid both mean that the write has no effect now.
+`DatedTermsTest.whatRecoverGivesUpIsLostOnImagesWhoseTermsAreUndated` was the expected failure, and passes.

@@ -132,17 +132,12 @@ public final class Floors {
       if (head != null && kept.contradicted) {
         // If the branches do not share the head's term, they may have parted in any before it.
         shared = Math.min(shared, log.hasTermOf(head) ? head.id().term() : 0);
-      } else if (head != null && !log.hasTermOf(head) && hasUndatedTerms(head)) {
+      } else if (head != null && !log.hasTermOf(head)) {
         // Old images may have elected a leader below the head's term, so that it seems only ahead.
         shared = Math.min(shared, log.terms().breakTerm());
       }
     }
     return shared;
-  }
-
-  /** After a recovery or a restore, an election no longer takes its term from the date. */
-  private boolean hasUndatedTerms(Head head) {
-    return log.terms().breakTerm() > 0 || head.epoch().firstTerm() > 0;
   }
 
   /** Drops the log's last entries if a head that is being given up shows that they were undone. */

@@ -12,7 +12,6 @@ import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.Membership;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,10 +120,7 @@ class DatedTermsTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "On images from before the upgrade, a commit that recover gives up can be Invalid",
-      failsWith = "Expecting code to raise a throwable")
-  void andAlsoOnImagesFromBeforeTheUpgrade() {
+  void whatRecoverGivesUpIsLostOnImagesWhoseTermsAreUndated() {
     var s = new Scenario(Profile.reference(3), 1, Membership.HEADS_PROTOCOL);
     s.allowForks();
     assertThatWhatIsGivenUpIsLost(s);
