@@ -16,4 +16,4 @@ Kind: security. State: fixed.
 
 **Tests.** `HandshakeRatesTest`, and `RudeClientsIT.aStrangerWhoKeepsFailingHandshakesIsTurnedAwayAndOthersAreNot`.
 
-**Cost.** While a stranger keeps failing, new connections from its address are mostly closed. Behind a proxy that hides addresses, that includes the banks'. Open connections go on.
+**Cost.** While a stranger keeps failing, new connections from its address are mostly closed. Behind a proxy that hides addresses, that included the banks', which became [a bug of its own](one-bad-certificate-shuts-out-the-rest.md).

@@ -11,6 +11,8 @@
   <logger name="application" level="${tidemark.application.log:-OFF}"/>
   <!-- It prints a stack for each session whose client vanishes. Services log their own faults. -->
   <logger name="com.linecorp.armeria.server.AbstractHttpResponseSubscriber" level="ERROR"/>
+  <!-- It prints a line for each failed handshake, without the cause. Handshakes logs those. -->
+  <logger name="com.linecorp.armeria.server.HttpServerPipelineConfigurator" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>

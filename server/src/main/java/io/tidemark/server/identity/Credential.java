@@ -15,10 +15,16 @@ public record Credential(X509Certificate certificate, PrivateKey key) {
   /** The algorithm with which every key of a cluster signs. */
   public static final String SIGNATURE = "SHA256withECDSA";
 
-  /** Reads two PEM files, and refuses a key that is not the certificate's. */
+  /** Reads two PEM files, and refuses a key that is not the certificate's, or not for ECDSA. */
   public static Credential read(Path certFile, Path keyFile) throws IOException {
     var credential =
         new Credential(Pem.readCertificates(certFile).getFirst(), Pem.readKey(keyFile));
+    String kind = credential.certificate.getPublicKey().getAlgorithm();
+    if (!kind.equals("EC")) {
+      throw new IllegalArgumentException(
+          "%s has a key of type %s. It must be an ECDSA key, such as P-256"
+              .formatted(certFile, kind));
+    }
     if (!credential.keyMatches()) {
       throw new IOException(keyFile + " is not the key of " + certFile);
     }

@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** Says in words why a certificate will be refused, where a handshake gives only an alert code. */
 public final class Trust {
@@ -20,20 +21,27 @@ public final class Trust {
   static void require(
       X509Certificate certificate, Path certFile, List<X509Certificate> trusted, Path caFile)
       throws IOException {
+    Optional<String> fault = faultOf(certificate, trusted, caFile.toString());
+    if (fault.isPresent()) {
+      throw new IOException(certFile + " " + fault.get());
+    }
+  }
+
+  /** What is wrong with a certificate's issuer or dates, as the end of a sentence about it. */
+  public static Optional<String> faultOf(
+      X509Certificate certificate, List<X509Certificate> trusted, String nameOfTrusted) {
     if (trusted.stream().noneMatch(authority -> signed(certificate, authority))) {
-      throw new IOException(certFile + " was not signed by " + caFile);
+      return Optional.of("was not signed by " + nameOfTrusted);
     }
     Instant now = Instant.now();
     Instant start = certificate.getNotBefore().toInstant();
     Instant expiry = certificate.getNotAfter().toInstant();
     if (now.isAfter(expiry)) {
-      throw new IOException(
-          "%s expired at %s; 'tidemark cert rotate' renews it".formatted(certFile, expiry));
+      return Optional.of("expired at %s; 'tidemark cert rotate' renews it".formatted(expiry));
     }
-    if (now.isBefore(start)) {
-      throw new IOException(
-          "%s is not valid before %s; check this machine's clock".formatted(certFile, start));
-    }
+    return now.isBefore(start)
+        ? Optional.of("is not valid before %s; check this machine's clock".formatted(start))
+        : Optional.empty();
   }
 
   /** Whether the authority issued the certificate, whatever its dates. */

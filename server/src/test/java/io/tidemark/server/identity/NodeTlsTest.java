@@ -15,6 +15,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.List;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -49,6 +51,19 @@ class NodeTlsTest {
     SslContext stranger = client(CertificateAuthority.create("c1").issue(BANK));
     NodeTls a = node("a");
     assertThatThrownBy(() -> handshake(stranger, a.forPeers())).hasMessageContaining("SSL");
+  }
+
+  @Test
+  void aMatchingRsaPairIsRefusedForItsKind() throws Exception {
+    KeyPair rsa = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+    var certificate = authority.certify(BANK, List.of(), Duration.ofDays(1), rsa.getPublic());
+    NodeConfig.Tls files = files("a");
+    Files.createDirectories(files.key().getParent());
+    new Credential(certificate, rsa.getPrivate()).write(files.cert(), files.key());
+
+    assertThatThrownBy(() -> Credential.read(files.cert(), files.key()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("RSA", "P-256");
   }
 
   @Test

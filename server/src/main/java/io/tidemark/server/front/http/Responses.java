@@ -13,7 +13,6 @@ import com.linecorp.armeria.common.ResponseHeadersBuilder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
@@ -52,7 +51,8 @@ final class Responses {
               .addObject("tidemark-as-of", Wire.txId(reply.getPoint().getAsOf()))
               .addObject("tidemark-committed", reply.getPoint().getCommitted())
               .build(),
-          HttpData.wrap(Unpooled.wrappedBuffer(value.getValue().asReadOnlyByteBuffer())));
+          // A copy, since HTTP/1.1 fails to cut a read-only buffer into TLS records.
+          HttpData.wrap(value.getValue().toByteArray()));
     }
     ObjectNode body =
         value.getFound()

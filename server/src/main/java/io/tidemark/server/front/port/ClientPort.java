@@ -38,15 +38,20 @@ public final class ClientPort {
   public static ServerBuilder builder(
       Address address, NodeTls tls, EventLoopGroup loops, GateCounts gates) {
     int connections = connections(fileLimit());
-    var gate = new HandshakeGate(gates);
-    var handshakes = new Handshakes(tls, gate, new ConnectionShares(connections), gates);
+    var rates = new HandshakeRates();
+    var handshakes = new Handshakes(tls, rates, new ConnectionShares(connections), gates);
     return Server.builder()
         .https(address.resolve())
         .tlsProvider(
-            new Rotating(tls), ServerTlsConfig.builder().clientAuth(ClientAuth.REQUIRE).build())
+            new Rotating(tls),
+            ServerTlsConfig.builder()
+                .clientAuth(ClientAuth.REQUIRE)
+                .tlsCustomizer(context -> context.trustManager(new ClientTrust(tls.trusted())))
+                .build())
         .workerGroup(loops, false)
         .maxNumConnections(connections)
-        .childChannelPipelineCustomizer(pipeline -> pipeline.addFirst(gate).addLast(handshakes))
+        .childChannelPipelineCustomizer(
+            pipeline -> pipeline.addFirst(new HandshakeGate(rates, gates)).addLast(handshakes))
         // Cancelling calls is no offence: what they started stays charged to their identity.
         .http2MaxResetFramesPerWindow(0, 0)
         .http2MaxStreamsPerConnection(STREAMS_PER_CONNECTION)

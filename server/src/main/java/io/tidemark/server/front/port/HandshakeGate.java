@@ -1,44 +1,68 @@
 package io.tidemark.server.front.port;
 
-import io.netty.channel.ChannelHandler;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.util.ReferenceCountUtil;
+import io.netty.handler.codec.ByteToMessageDecoder;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Stands before TLS, and closes a connection whose handshake is beyond the {@link HandshakeRates}.
- * It waits for the first bytes, so a load balancer's bare connections cost nothing.
+ * Stands before one connection's TLS, and holds or closes it as the {@link HandshakeRates} say. It
+ * waits for the first bytes, so a load balancer's bare connections cost nothing.
  */
-@ChannelHandler.Sharable
-final class HandshakeGate extends ChannelInboundHandlerAdapter {
-  private final HandshakeRates rates = new HandshakeRates();
-  private final GateCounts gates;
+final class HandshakeGate extends ByteToMessageDecoder {
+  /** Far more than a client sends before it has heard from the server. */
+  private static final int MOST_HELD_BYTES = 32 << 10;
 
-  HandshakeGate(GateCounts gates) {
+  private final HandshakeRates rates;
+  private final GateCounts gates;
+  private boolean hasAsked;
+
+  HandshakeGate(HandshakeRates rates, GateCounts gates) {
+    this.rates = rates;
     this.gates = gates;
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object first) {
-    if (rates.tryBegin(sourceOf(context), System.nanoTime())) {
-      context.pipeline().remove(this);
-      context.fireChannelRead(first);
-    } else {
-      ReferenceCountUtil.release(first);
-      gates.addRefusal(Gate.CONNECTIONS);
-      var _ = context.close();
+  protected void decode(ChannelHandlerContext context, ByteBuf held, List<Object> out) {
+    if (!hasAsked) {
+      hasAsked = true;
+      OptionalLong wait = rates.begin(sourceOf(context), System.nanoTime());
+      if (wait.isEmpty()) {
+        refuse(context, held);
+        return;
+      }
+      if (wait.getAsLong() == 0) {
+        open(context);
+        return;
+      }
+      var _ =
+          context.executor().schedule(() -> open(context), wait.getAsLong(), TimeUnit.NANOSECONDS);
+    }
+    if (held.readableBytes() > MOST_HELD_BYTES) {
+      refuse(context, held);
     }
   }
 
-  void succeeded(ChannelHandlerContext context) {
-    rates.succeeded(sourceOf(context), System.nanoTime());
+  /** A decoder that is removed passes on what it holds. */
+  private void open(ChannelHandlerContext context) {
+    if (context.channel().isActive()) {
+      context.pipeline().remove(this);
+    }
   }
 
-  private static InetAddress sourceOf(ChannelHandlerContext context) {
+  private void refuse(ChannelHandlerContext context, ByteBuf held) {
+    held.skipBytes(held.readableBytes());
+    gates.addRefusal(Gate.CONNECTIONS);
+    var _ = context.close();
+  }
+
+  static InetAddress sourceOf(ChannelHandlerContext context) {
     return ((InetSocketAddress) context.channel().remoteAddress()).getAddress();
   }
 }

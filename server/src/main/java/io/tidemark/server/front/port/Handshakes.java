@@ -13,17 +13,22 @@ import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.server.identity.NodeTls;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Sets a connection up once its handshake has shown whose it is, and which HTTP it speaks. */
 @ChannelHandler.Sharable
 final class Handshakes extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Handshakes.class);
+
+  private final FailedHandshakes failures = new FailedHandshakes(LOG::warn);
   private final NodeTls tls;
-  private final HandshakeGate gate;
+  private final HandshakeRates rates;
   private final ConnectionShares shares;
   private final GateCounts gates;
 
-  Handshakes(NodeTls tls, HandshakeGate gate, ConnectionShares shares, GateCounts gates) {
-    this.gate = gate;
+  Handshakes(NodeTls tls, HandshakeRates rates, ConnectionShares shares, GateCounts gates) {
+    this.rates = rates;
     this.gates = gates;
     this.tls = tls;
     this.shares = shares;
@@ -31,9 +36,12 @@ final class Handshakes extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+      failures.note(HandshakeGate.sourceOf(context), handshake.cause(), System.nanoTime());
+    }
     context.fireUserEventTriggered(event);
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-      gate.succeeded(context);
+      rates.succeeded(HandshakeGate.sourceOf(context), System.nanoTime());
       ChannelPipeline pipeline = context.pipeline();
       // Armeria has its own class for the HTTP/1.1 codec, which is not public.
       ChannelHandlerContext http1 = pipeline.context(CombinedChannelDuplexHandler.class);

@@ -7,8 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.net.InetAddresses;
 import java.net.InetAddress;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 
 class HandshakeRatesTest {
@@ -21,7 +25,7 @@ class HandshakeRatesTest {
   @Test
   void oneStrangerIsHeldToItsRateAndKeepsNoNewAddressOut() {
     assertThat(floodAt(0)).isEqualTo(BURST_PER_ADDRESS);
-    assertThat(rates.tryBegin(BANK, 0)).isTrue();
+    assertThat(rates.begin(BANK, 0)).hasValue(0);
     assertThat(floodAt(Duration.ofSeconds(1).toNanos())).isEqualTo(PER_SECOND_PER_ADDRESS);
   }
 
@@ -31,19 +35,62 @@ class HandshakeRatesTest {
 
     assertThat(
             IntStream.range(0, FLOOD)
-                .filter(n -> rates.tryBegin(InetAddresses.fromInteger(n), 0))
+                .filter(n -> rates.begin(InetAddresses.fromInteger(n), 0).isPresent())
                 .count())
         .isEqualTo(UNKNOWN_SHARES * BURST_PER_ADDRESS);
 
     assertThat(IntStream.range(0, FLOOD).allMatch(_ -> connect())).isTrue();
   }
 
+  @Test
+  void aFaultyClientThatDials300TimesASecondKeepsNobodyAtItsAddressOut() {
+    assertThat(connect()).isTrue();
+
+    for (long n = 0; n < FLOOD; n++) {
+      OptionalLong wait = rates.begin(BANK, n * Duration.ofSeconds(1).toNanos() / 300);
+      assertThat(wait.orElseThrow()).isLessThan(Duration.ofMillis(10).toNanos());
+    }
+  }
+
+  @Test
+  void aFloodFromAKnownAddressWaitsItsTurnAndIsBounded() {
+    assertThat(connect()).isTrue();
+    rates.succeeded(STRANGER, 0);
+
+    long[] waits =
+        IntStream.range(0, FLOOD)
+            .mapToObj(_ -> rates.begin(STRANGER, 0))
+            .flatMapToLong(OptionalLong::stream)
+            .toArray();
+
+    assertThat(waits)
+        .hasSize(BURST_PER_ADDRESS + 2 * HandshakeRates.RESERVE_PER_SECOND)
+        .isSorted()
+        .endsWith(HandshakeRates.LONGEST_WAIT.toNanos());
+    assertThat(connect()).as("another known address").isTrue();
+  }
+
+  @Test
+  void eachFaultIsLoggedOnceAndAllAtABoundedRate() {
+    var lines = new ArrayList<String>();
+    var failures = new FailedHandshakes(lines::add);
+
+    IntStream.range(0, FLOOD).forEach(_ -> failures.note(BANK, new SSLException("same"), 0));
+    failures.note(BANK, new ClosedChannelException(), 0);
+    assertThat(lines).containsExactly("A handshake from 192.0.2.1 failed: same");
+
+    IntStream.range(0, FLOOD).forEach(n -> failures.note(BANK, new SSLException("no " + n), 0));
+    assertThat(lines).hasSize(FailedHandshakes.BURST);
+  }
+
   private long floodAt(long nowNanos) {
-    return IntStream.range(0, FLOOD).filter(_ -> rates.tryBegin(STRANGER, nowNanos)).count();
+    return IntStream.range(0, FLOOD)
+        .filter(_ -> rates.begin(STRANGER, nowNanos).isPresent())
+        .count();
   }
 
   private boolean connect() {
-    boolean isLetIn = rates.tryBegin(BANK, 0);
+    boolean isLetIn = rates.begin(BANK, 0).equals(OptionalLong.of(0));
     rates.succeeded(BANK, 0);
     return isLetIn;
   }

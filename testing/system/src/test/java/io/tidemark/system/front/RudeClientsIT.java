@@ -2,16 +2,21 @@ package io.tidemark.system.front;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.tidemark.api.Limits;
+import io.tidemark.api.Role;
 import io.tidemark.server.identity.Credential;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -120,6 +125,39 @@ class RudeClientsIT {
 
     assertThat(refusedConnections()).isPositive();
     rig.https(node, rig.member("polite")).get("/v1/status").ok();
+  }
+
+  @Test
+  void theLogNamesARefusedCertificateAndItsFaultOnce() throws Exception {
+    Credential expired = rig.issue("late", Role.MEMBER, Duration.ofSeconds(1));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> Instant.now().isAfter(expired.identity().expiry().plusSeconds(1)));
+    for (int i = 0; i < 5; i++) {
+      Socket socket = rig.socket(node, expired);
+      assertThatIOException().isThrownBy(() -> reader(send(socket, "GET")).readLine());
+    }
+
+    await().atMost(PATIENCE).until(() -> log().contains("CN=late"));
+    assertThat(log().lines().filter(line -> line.contains("CN=late")))
+        .singleElement()
+        .asString()
+        .contains(expired.identity().serial(), "expired at");
+    assertThat(log()).doesNotContain("TLS handshake failed");
+  }
+
+  private String log() throws IOException {
+    return Files.readString(rig.cluster.process(node).log());
+  }
+
+  @Test
+  void aLargeBareValueComesWholeOverHttp1() throws Exception {
+    String value = "x".repeat(100_000);
+    Https https = rig.https(node, rig.admin(), HttpClient.Version.HTTP_1_1);
+    https.put("/v1/kv/t/bare", value).ok();
+
+    assertThat(https.send("GET", "/v1/kv/t/bare", "", "Accept", "application/octet-stream").body())
+        .isEqualTo(value);
   }
 
   private double refusedConnections() {
