@@ -1295,6 +1295,7 @@ components:
         declined: {type: boolean}
         duplicate: {type: boolean, description: This is the outcome of an earlier attempt.}
         cancelled: {type: boolean, description: The request never ran and never will.}
+        cancelled_for: {type: string, description: "The identity whose request is cancelled. Another's with the same ID can still run."}
         declined_call: {type: integer, description: "Which call of a declined batch is the reason, from 0."}
         short:
           type: array

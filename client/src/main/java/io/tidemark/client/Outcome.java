@@ -20,6 +20,8 @@ import java.util.OptionalInt;
  * @param duplicate the request had taken effect before, and this is that attempt's outcome
  * @param shortfalls the counters that made it decline, if the procedure names them
  * @param declinedCall which call of a batch made it decline, from 0
+ * @param cancelledFor the identity whose request is {@link #cancelled}. Another identity's request
+ *     with the same ID is not affected
  */
 public record Outcome(
     TxId id,
@@ -27,7 +29,18 @@ public record Outcome(
     boolean declined,
     boolean duplicate,
     List<Shortfall> shortfalls,
-    OptionalInt declinedCall) {
+    OptionalInt declinedCall,
+    Optional<String> cancelledFor) {
+
+  public Outcome(
+      TxId id,
+      Bytes json,
+      boolean declined,
+      boolean duplicate,
+      List<Shortfall> shortfalls,
+      OptionalInt declinedCall) {
+    this(id, json, declined, duplicate, shortfalls, declinedCall, Optional.empty());
+  }
 
   public Outcome(
       TxId id, Bytes json, boolean declined, boolean duplicate, List<Shortfall> shortfalls) {
@@ -76,7 +89,8 @@ public record Outcome(
         reply.hasShort()
             ? List.of(Json.read(Wire.bytes(reply.getShort()), Shortfall[].class))
             : List.of(),
-        reply.hasDeclinedCall() ? OptionalInt.of(reply.getDeclinedCall()) : OptionalInt.empty());
+        reply.hasDeclinedCall() ? OptionalInt.of(reply.getDeclinedCall()) : OptionalInt.empty(),
+        reply.hasCancelledFor() ? Optional.of(reply.getCancelledFor()) : Optional.empty());
   }
 
   private record Declined(String declined) {}

@@ -37,29 +37,39 @@ public final class RequestCommand extends ClientCommand {
       TxStatus status,
       @JsonRawValue @Nullable String result,
       boolean declined,
-      boolean cancelled) {}
+      boolean cancelled,
+      String identity) {}
 
   @Override
   protected Exit run() throws IOException {
+    String identity = identityName();
     Outcome outcome =
         cancel
             ? client().cancel(id, firstAttempt)
-            : client().lookUp(id).orElseThrow(RequestCommand::notYet);
+            : client().lookUp(id).orElseThrow(() -> notYet(identity));
     String result = Text.json(outcome.json());
     String detail = result == null ? "" : " " + Text.printable(result);
     print(
         new Answer(
-            outcome.id(), TxStatus.COMMITTED, result, outcome.declined(), outcome.cancelled()),
+            outcome.id(),
+            TxStatus.COMMITTED,
+            result,
+            outcome.declined(),
+            outcome.cancelled(),
+            identity),
         () ->
             outcome.cancelled()
-                ? "Cancelled by " + outcome.id()
+                ? "Cancelled by %s, as a request of %s. Another identity's request with this ID can still run"
+                    .formatted(outcome.id(), identity)
                 : outcome.id() + " Committed" + detail);
     return outcome.declined() ? Exit.NO : Exit.OK;
   }
 
-  private static TidemarkException notYet() {
+  private static TidemarkException notYet(String identity) {
     return new TidemarkException(
         ErrorCode.NOT_FOUND,
-        "that request has not run; an attempt on its way still may, unless you pass --cancel");
+        ("that request of %s has not run; an attempt on its way still may, unless you pass --cancel."
+                + " No other identity's requests were searched: to find a bank's, ask as that bank")
+            .formatted(identity));
   }
 }

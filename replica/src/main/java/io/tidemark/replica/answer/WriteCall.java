@@ -102,7 +102,7 @@ public final class WriteCall {
     WriteReply.Builder reply =
         status == TxStatus.INVALID
             ? WriteReply.newBuilder().setTxid(Wire.version(outcome.id()))
-            : WriteReplies.describe(outcome);
+            : WriteReplies.describe(outcome, request.caller());
     reply.setStatus(Wire.status(status)).setDuplicate(outcome.duplicate());
     client.reply(Reply.newBuilder().setTag(tag).setWrite(reply).build());
   }

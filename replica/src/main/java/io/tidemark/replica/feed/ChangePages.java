@@ -175,7 +175,9 @@ final class ChangePages implements FeedPages<FeedPage> {
       var outcome =
           new Outcome.Applied(transaction.id(), Result.of(call.verdict(), call.body()), false);
       described.setOutcome(
-          WriteReplies.describe(outcome).clearTxid().setStatus(Status.STATUS_COMMITTED));
+          WriteReplies.describe(outcome, envelope.caller())
+              .clearTxid()
+              .setStatus(Status.STATUS_COMMITTED));
     }
     return described;
   }

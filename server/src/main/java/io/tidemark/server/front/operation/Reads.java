@@ -227,7 +227,9 @@ final class Reads {
         1,
         (_, snapshot) -> {
           var found = sources.preparer().lookUp(snapshot, origin.caller().principal(), id);
-          return WriteReplies.describe(found).setStatus(Status.STATUS_COMMITTED).build();
+          return WriteReplies.describe(found, origin.caller().principal())
+              .setStatus(Status.STATUS_COMMITTED)
+              .build();
         });
   }
 

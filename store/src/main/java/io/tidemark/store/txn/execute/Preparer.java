@@ -44,6 +44,7 @@ import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -227,8 +228,9 @@ public final class Preparer {
       age.requireRemembered(caller, requestId, wallMillis(), snapshot);
       throw new TidemarkException(
           ErrorCode.NOT_FOUND,
-          "request %s has not run. An attempt that is on its way still may, unless you cancel it"
-              .formatted(requestId));
+          ("request %s of the %s %s has not run. An attempt that is on its way still may, unless"
+                  + " you cancel it. No other identity's requests were searched")
+              .formatted(requestId, caller.role().name().toLowerCase(Locale.ROOT), caller.name()));
     }
     return switch (earlier.outcome(ErrorCode.TOO_OLD)) {
       case Outcome.Applied applied -> applied;

@@ -47,6 +47,8 @@ class RequestsIT {
       assertThat(found.json().has("cancelled")).isFalse();
     }
     assertThat(stranger.get("/v1/request/" + id).code()).isEqualTo(404);
+    assertThat(stranger.get("/v1/request/" + id).text("message"))
+        .contains("of the member stranger has not run");
   }
 
   @Test
@@ -57,6 +59,16 @@ class RequestsIT {
     assertThat(put("late").ok().text("declined")).isEqualTo("true");
     assertThat(follower.get("/v1/request/late").ok().text("cancelled")).isEqualTo("true");
     assertThat(leader.get("/v1/kv/requests/asker/late").code()).isEqualTo(404);
+  }
+
+  @Test
+  void aCancellationNamesWhoseRequestItStopsAndAnothersStillRuns() {
+    assertThat(stranger.post("/v1/request/shared/cancel", "").ok().text("cancelled_for"))
+        .isEqualTo("stranger");
+    assertThat(stranger.get("/v1/request/shared").ok().text("cancelled_for")).isEqualTo("stranger");
+    assertThat(rig.client(rig.follower()).cancel("shared").cancelledFor()).hasValue("admin");
+
+    assertThat(put("shared").ok().text("declined")).isEqualTo("false");
   }
 
   @Test

@@ -64,11 +64,14 @@ class CommandsIT {
         .isEqualToIgnoringNewLines("two\\x0a");
     assertThat(run("get", "notes", "k", "--at", first).out()).isEqualToIgnoringNewLines("one");
     assertThat(run("request", "never-sent").exit()).isEqualTo(3);
+    assertThat(run("request", "never-sent").err()).contains("request of admin has not run");
     assertThat(
             run("request", "never-sent", "--cancel", "--first-attempt", "2999-01-01T00:00:00Z")
                 .err())
         .contains("dated in the future");
-    assertThat(run("request", "never-sent", "--cancel").out()).startsWith("Cancelled by");
+    assertThat(run("request", "never-sent", "--cancel").out())
+        .startsWith("Cancelled by")
+        .contains("a request of admin");
     assertThat(run("request", "never-sent", "--json").out()).contains("\"cancelled\":true");
     assertThat(run("tx", first).out()).isEqualToIgnoringNewLines(first + " Committed");
     assertThat(run("scan", "notes", "--after", second).out()).startsWith("k\t" + second);
