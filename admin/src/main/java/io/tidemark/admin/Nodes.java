@@ -79,9 +79,14 @@ public final class Nodes implements AutoCloseable {
   private static final Duration ADMIN_DEADLINE = Duration.ofSeconds(15);
   private static final Duration LEASE_MARGIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  /** By then a leader has missed a node that stopped. */
+  private static final Duration SILENCE_NOTICED = Duration.ofSeconds(10);
+
   private static final int READ_TRIES = 3;
 
   private final Supplier<? extends Inventory> cluster;
+  private final Whereabouts whereabouts;
   private final SslContext tls;
   private final Map<URI, ManagedChannel> channels = new ConcurrentHashMap<>();
 
@@ -93,6 +98,7 @@ public final class Nodes implements AutoCloseable {
   /** Connects as someone other than the administrator. */
   public Nodes(Supplier<? extends Inventory> cluster, Credential caller) throws IOException {
     this.cluster = cluster;
+    whereabouts = new Whereabouts(cluster);
     tls =
         GrpcSslContexts.forClient()
             .keyManager(caller.key(), caller.certificate())
@@ -100,15 +106,23 @@ public final class Nodes implements AutoCloseable {
             .build();
   }
 
-  /** Every node's name. */
+  /** The name of every node in the folder. */
   public List<String> names() {
     return cluster.get().names();
   }
 
+  /** Those, and any other member that a node has listed in its status so far. */
+  public List<String> members() {
+    return whereabouts.members();
+  }
+
   /** A stub for one call to one node. */
   public TidemarkBlockingStub stub(String node, Duration deadline) {
-    ManagedChannel channel =
-        channels.computeIfAbsent(cluster.get().node(node).url(), this::connect);
+    return stub(whereabouts.addressOf(node), deadline);
+  }
+
+  private TidemarkBlockingStub stub(URI address, Duration deadline) {
+    ManagedChannel channel = channels.computeIfAbsent(address, this::connect);
     // A node that has just come back is the interesting one, so never back off.
     channel.resetConnectBackoff();
     return TidemarkGrpc.newBlockingStub(channel).withDeadlineAfter(deadline);
@@ -120,10 +134,26 @@ public final class Nodes implements AutoCloseable {
   }
 
   Optional<NodeStatus> statusWithin(Duration deadline, String node) {
+    URI usual = whereabouts.addressOf(node);
+    return statusAt(usual, deadline).or(() -> statusElsewhere(usual, node, deadline));
+  }
+
+  private Optional<NodeStatus> statusElsewhere(URI tried, String node, Duration deadline) {
+    Optional<URI> other = whereabouts.otherThan(tried, node);
+    Optional<NodeStatus> answer =
+        other.flatMap(url -> statusAt(url, deadline)).filter(own -> own.getNode().equals(node));
+    answer.ifPresent(_ -> whereabouts.answeredAt(other.orElseThrow(), node));
+    return answer;
+  }
+
+  private Optional<NodeStatus> statusAt(URI address, Duration deadline) {
     try {
-      return Optional.of(stub(node, deadline).getStatus(StatusRequest.getDefaultInstance()))
-          .map(Wire::withAllReplicas)
-          .filter(status -> status.getIncarnation() == cluster.get().incarnation());
+      Optional<NodeStatus> answer =
+          Optional.of(stub(address, deadline).getStatus(StatusRequest.getDefaultInstance()))
+              .map(Wire::withAllReplicas)
+              .filter(status -> status.getIncarnation() == cluster.get().incarnation());
+      answer.ifPresent(whereabouts::learn);
+      return answer;
     } catch (StatusRuntimeException e) {
       return Optional.empty();
     }
@@ -136,7 +166,7 @@ public final class Nodes implements AutoCloseable {
 
   /** The certificate that a node shows on a new connection, unless it is silent. */
   public Optional<Identity> presented(String node) {
-    ManagedChannel channel = connect(cluster.get().node(node).url());
+    ManagedChannel channel = connect(whereabouts.addressOf(node));
     try {
       var call =
           channel.newCall(
@@ -162,9 +192,56 @@ public final class Nodes implements AutoCloseable {
     return answers;
   }
 
+  /** Asks the folder's nodes, and then those of which only their answers have told. */
+  private Collection<NodeStatus> allStatuses() {
+    List<String> asked = whereabouts.members();
+    Map<String, NodeStatus> answers = statuses(asked);
+    answers.putAll(
+        statuses(
+            whereabouts.members().stream()
+                .filter(node -> !answers.containsKey(node))
+                .filter(node -> !asked.contains(node) || hasTwoAddresses(node))
+                .toList()));
+    return answers.values();
+  }
+
+  private boolean hasTwoAddresses(String node) {
+    return whereabouts.otherThan(whereabouts.addressOf(node), node).isPresent();
+  }
+
+  /**
+   * Whether the member runs: it answers at an address that the folder or the cluster has for it, or
+   * the leader goes on hearing from it.
+   */
+  public boolean isRunning(String node) {
+    if (presented(node).isPresent()) {
+      return true;
+    }
+    String leader = awaitLeader();
+    if (status(node).isPresent()) {
+      return true;
+    }
+    try {
+      Await.until(
+          "the leader to miss " + node,
+          SILENCE_NOTICED,
+          () ->
+              status(leader).stream()
+                  .flatMap(status -> status.getReplicasList().stream())
+                  .noneMatch(member -> member.getName().equals(node) && member.getReachable()));
+      return false;
+    } catch (Await.Timeout _) {
+      return true;
+    }
+  }
+
   /** The leader of the highest term among these nodes, if one of them leads and takes writes. */
   public Optional<String> leader(Collection<String> among) {
-    return statuses(among).values().stream()
+    return leaderOf(statuses(among).values());
+  }
+
+  private static Optional<String> leaderOf(Collection<NodeStatus> answers) {
+    return answers.stream()
         .filter(Nodes::leads)
         .max(Comparator.comparingLong(NodeStatus::getTerm))
         .map(NodeStatus::getNode);
@@ -172,7 +249,12 @@ public final class Nodes implements AutoCloseable {
 
   /** Waits until some node leads and takes writes. */
   public String awaitLeader() {
-    return awaitLeader(names());
+    return awaitLeader(PATIENCE);
+  }
+
+  /** The same, for at most this long. */
+  public String awaitLeader(Duration patience) {
+    return Await.value("a leader among " + names(), patience, () -> leaderOf(allStatuses()));
   }
 
   /** Waits until one of these nodes leads and takes writes. */
@@ -241,7 +323,7 @@ public final class Nodes implements AutoCloseable {
    */
   public void awaitRightsEverywhere() {
     long seqno =
-        statuses(names()).values().stream()
+        allStatuses().stream()
             .mapToLong(status -> status.getApplied().getSeqno())
             .max()
             .orElse(Long.MAX_VALUE);
@@ -250,10 +332,10 @@ public final class Nodes implements AutoCloseable {
           "all nodes to know the latest rights",
           Recency.BOUND.plus(LEASE_MARGIN),
           () ->
-              statuses(names()).values().stream()
+              allStatuses().stream()
                       .filter(status -> status.getCommitted().getSeqno() >= seqno)
                       .count()
-                  == names().size());
+                  == whereabouts.members().size());
     } catch (Await.Timeout _) {
       // The others' rights have run out by now.
     }
@@ -432,7 +514,7 @@ public final class Nodes implements AutoCloseable {
    * waited out.
    */
   private Optional<String> rightfulLeader() {
-    Collection<NodeStatus> all = statuses(names()).values();
+    Collection<NodeStatus> all = allStatuses();
     ToLongFunction<NodeStatus> followers =
         leader -> all.stream().filter(each -> each.getLeader().equals(leader.getNode())).count();
     List<NodeStatus> ranked =

@@ -31,7 +31,8 @@ public final class ClientBuilder {
   private @Nullable Environment environment;
   private String region = "";
   private String clusterId = "";
-  private long leastIncarnation;
+  private long leastIncarnation = Settings.ANY_INCARNATION;
+  private boolean followsMembers;
   private Duration timeout = Duration.ofSeconds(30);
   private int maxInFlight = 100_000;
   private boolean confirmOnceReadable;
@@ -89,6 +90,13 @@ public final class ClientBuilder {
     return this;
   }
 
+  /** Has each {@link #node} serve as a {@link #seed} too, in case the members have changed. */
+  @CanIgnoreReturnValue
+  public ClientBuilder followMembers() {
+    followsMembers = true;
+    return this;
+  }
+
   /**
    * A node that gets no request, and is dialled only to hear whether the others are revoked. It is
    * for a client that must keep to one {@link #node}.
@@ -113,7 +121,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Refuses nodes left over from before the restore that {@code cluster.json} numbers so. */
+  /**
+   * Refuses nodes left over from before the restore that {@code cluster.json} numbers so, and any
+   * rehearsal with another number.
+   */
   @CanIgnoreReturnValue
   public ClientBuilder incarnation(long incarnation) {
     this.leastIncarnation = incarnation;
@@ -201,6 +212,7 @@ public final class ClientBuilder {
             new LinkedHashMap<>(nodes),
             List.copyOf(seeds),
             List.copyOf(secondOpinions),
+            followsMembers || !seeds.isEmpty(),
             region,
             clusterId,
             leastIncarnation,

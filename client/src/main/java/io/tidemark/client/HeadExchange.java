@@ -10,6 +10,7 @@ import io.tidemark.api.history.HistoryId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.HeadsChecked;
+import io.tidemark.wire.v1.Purpose;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.ShownHeads;
 import io.tidemark.wire.v1.Welcome;
@@ -35,6 +36,7 @@ final class HeadExchange {
   private @Nullable HistoryId history;
   private List<HistoryId> ancestors = List.of();
 
+  private boolean isRehearsal;
   private long incarnation;
   private long number;
   private List<CarriedHead> shown = List.of();
@@ -57,6 +59,7 @@ final class HeadExchange {
 
   /** Throws to refuse a node of an unrelated history. */
   void welcome(Welcome welcome) {
+    isRehearsal = welcome.getPurpose() == Purpose.PURPOSE_REHEARSAL;
     if (!welcome.getHistory().isEmpty()) {
       history = new HistoryId(welcome.getHistory());
       ancestors = welcome.getAncestorsList().stream().map(HistoryId::new).toList();
@@ -68,7 +71,7 @@ final class HeadExchange {
   /** Shows the client's heads, unless the node has these very ones. */
   void show() {
     boolean first = number == 0 && history != null;
-    if (first || refusal != null || !keeper.toShow(history, ancestors).equals(shown)) {
+    if (first || refusal != null || !toShow().equals(shown)) {
       showAgain();
     }
   }
@@ -181,8 +184,13 @@ final class HeadExchange {
     }
   }
 
+  /** A rehearsal takes no heads and gives none, so a visit leaves the client's as they are. */
+  private List<CarriedHead> toShow() {
+    return isRehearsal ? List.of() : keeper.toShow(history, ancestors);
+  }
+
   private void showAgain() {
-    shown = keeper.toShow(history, ancestors);
+    shown = toShow();
     shownIn = keeper.kept().epoch();
     awaitsAnswer = true;
     refusal = null;

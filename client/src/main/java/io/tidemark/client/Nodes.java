@@ -23,6 +23,7 @@ final class Nodes {
       TidemarkException.unavailable("the node's certificate is revoked");
 
   private final RevokedNodes revoked = new RevokedNodes();
+  private final RehearsalGuard rehearsals;
   private final boolean discovers;
   private final long leastIncarnation;
   private final BiFunction<String, @Nullable URI, Link> newLink;
@@ -40,7 +41,8 @@ final class Nodes {
 
   Nodes(Settings settings, BiFunction<String, @Nullable URI, Link> newLink) {
     this.newLink = newLink;
-    discovers = !settings.seeds().isEmpty();
+    discovers = settings.followsMembers();
+    rehearsals = new RehearsalGuard(settings);
     clusterId = settings.clusterId();
     leastIncarnation = settings.leastIncarnation();
     List<Link> given = new ArrayList<>();
@@ -136,6 +138,7 @@ final class Nodes {
       throw TidemarkException.forbidden(LEFT_OVER + "; stop it");
     }
     greeter.exchange().heads.welcome(welcome);
+    rehearsals.admit(greeter, welcome, addresses(welcome).values());
     leaveRevoked(greeter, welcome);
   }
 
@@ -181,7 +184,7 @@ final class Nodes {
     }
     members.forEach(
         (name, url) -> {
-          if (kept.stream().noneMatch(link -> link.name().equals(name) || isSeedAt(link, url))) {
+          if (kept.stream().noneMatch(link -> leadsTo(link, name, url, greeter))) {
             kept.add(newLink.apply(name, null));
           }
           kept.stream()
@@ -192,8 +195,15 @@ final class Nodes {
     memberNames = members.keySet();
   }
 
-  private static boolean isSeedAt(Link link, URI url) {
-    return link.name().isEmpty() && url.equals(link.givenUrl);
+  /** A member's given address counts only while it works, as it may be a former machine's. */
+  private static boolean leadsTo(Link link, String name, URI url, Link greeter) {
+    if (!link.name().equals(name)) {
+      return link.name().isEmpty() && url.equals(link.givenUrl);
+    }
+    return link.givenUrl == null
+        || link.givenUrl.equals(url)
+        || link.isConnected()
+        || link.equals(greeter);
   }
 
   private static Map<String, URI> addresses(Welcome welcome) {

@@ -11,6 +11,7 @@ record Settings(
     Map<String, URI> nodes,
     List<URI> seeds,
     List<URI> secondOpinions,
+    boolean followsMembers,
     String region,
     String clusterId,
     long leastIncarnation,
@@ -20,4 +21,7 @@ record Settings(
     boolean runsTheCluster,
     boolean hasOneVoter,
     KeptHeads heads,
-    Consumer<HistoryBreak> onBreak) {}
+    Consumer<HistoryBreak> onBreak) {
+  /** The least incarnation, if none was given. */
+  static final long ANY_INCARNATION = -1;
+}

@@ -11,6 +11,7 @@ import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.HeadsChecked;
 import io.tidemark.wire.v1.Leadership;
+import io.tidemark.wire.v1.Purpose;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -172,6 +173,7 @@ final class ModelCluster implements Environment {
     boolean refusesQuestions;
     int pings;
     long incarnation;
+    Purpose purpose = Purpose.PURPOSE_REAL;
 
     /** The nodes whose certificates it calls revoked. A node's name serves as its serial number. */
     List<String> revoked = List.of();
@@ -366,9 +368,12 @@ final class ModelCluster implements Environment {
     void welcome() {
       var welcome = Welcome.newBuilder().setClusterId("c").setNode(node.name);
       node.epoch.ifPresent(epoch -> welcome.setHistory(epoch.history().hex()));
-      welcome.setIncarnation(node.incarnation).addAllRevokedSerials(node.revoked);
-      members
-          .values()
+      welcome
+          .setPurpose(node.purpose)
+          .setIncarnation(node.incarnation)
+          .addAllRevokedSerials(node.revoked);
+      members.values().stream()
+          .filter(m -> m.purpose == node.purpose)
           .forEach(
               m ->
                   welcome.addReplicas(

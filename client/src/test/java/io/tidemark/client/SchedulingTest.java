@@ -83,6 +83,19 @@ class SchedulingTest {
   }
 
   @Test
+  void aClientThatFollowsTheMembersFindsOneThatHasLeftItsGivenAddress() {
+    ClientBuilder fromAnOldFolder = cluster.client().followMembers();
+    Node moved = cluster.add("n2", "east", 15);
+    client = fromAnOldFolder.build();
+    cluster.run(200);
+
+    var _ = client.admin().statusAsync("n2", Duration.ofSeconds(1));
+    cluster.run(100);
+
+    assertThat(moved.requests).hasSize(1);
+  }
+
+  @Test
   void aWriteLeavesAtOnceForANearFollowerAndAnIdleClientSendsNothing() {
     warmUp(cluster.client());
     int pings = home.pings;

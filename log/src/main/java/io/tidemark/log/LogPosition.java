@@ -68,6 +68,11 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     return new LogPosition(id, hash, terms.knowingOfFork(forkedTerm), members);
   }
 
+  /** This restore's mark, as the start of a {@linkplain TermHistory#isRehearsal rehearsal}. */
+  public LogPosition asRehearsal() {
+    return new LogPosition(id, hash, terms.asRehearsal(), members);
+  }
+
   /** The claim that this history is Committed through here. */
   public Head head(HistoryId history) {
     return terms.head(history, id.seqno(), hash);

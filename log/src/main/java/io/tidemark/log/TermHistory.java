@@ -26,10 +26,12 @@ import java.util.stream.Stream;
  *
  * <p>It also keeps the ID of each history that an order founded, from which {@link Ancestry} is
  * read. So that survives wherever the terms do: in trimmed logs, checkpoints, backups and archives.
+ * The same goes for the mark of a {@linkplain #isRehearsal rehearsal}.
  */
 public final class TermHistory {
   public static final TermHistory EMPTY =
-      new TermHistory(new long[0], new long[0], new Gap[0], new int[0], new long[0], List.of());
+      new TermHistory(
+          new long[0], new long[0], new Gap[0], new int[0], new long[0], List.of(), false);
 
   /** Why the log may lack commits that were made just before a term. */
   public enum Gap {
@@ -52,6 +54,9 @@ public final class TermHistory {
   /** Set in the stored count if each term is stored with its hash. */
   private static final int HAS_HASHES = 1 << 29;
 
+  /** Set in the stored count of a rehearsal. Releases before 0.5.0 refuse such terms. */
+  private static final int IS_REHEARSAL = 1 << 28;
+
   private static final int BYTES_PER_TERM = 2 * Long.BYTES;
   private static final int BYTES_PER_FOUNDING = Long.BYTES + HistoryId.BYTES;
 
@@ -72,6 +77,8 @@ public final class TermHistory {
   /** See {@link #hashOf}. */
   private final long[] hashes;
 
+  private final boolean isRehearsal;
+
   /** Caches {@link #termsThroughLastGap}, plus one. Threads that race store the same value. */
   private int throughLastGap;
 
@@ -81,7 +88,9 @@ public final class TermHistory {
       Gap[] gaps,
       int[] reaches,
       long[] hashes,
-      List<Founding> foundings) {
+      List<Founding> foundings,
+      boolean isRehearsal) {
+    this.isRehearsal = isRehearsal;
     this.hashes = hashes;
     this.foundings = foundings;
     this.reaches = reaches;
@@ -171,7 +180,17 @@ public final class TermHistory {
   }
 
   private TermHistory withFoundings(List<Founding> all) {
-    return new TermHistory(terms, firstSeqnos, gaps, reaches, hashes, all);
+    return new TermHistory(terms, firstSeqnos, gaps, reaches, hashes, all, isRehearsal);
+  }
+
+  /** This history as that of a rehearsal. Nothing takes the mark off again. */
+  public TermHistory asRehearsal() {
+    return new TermHistory(terms, firstSeqnos, gaps, reaches, hashes, foundings, true);
+  }
+
+  /** Whether {@code restore --rehearsal} began this history, or one that it was restored from. */
+  public boolean isRehearsal() {
+    return isRehearsal;
   }
 
   /** The ID that an entry in this range gave its history, if one did. */
@@ -311,7 +330,8 @@ public final class TermHistory {
         Arrays.copyOf(gaps, size),
         Arrays.copyOf(reaches, size),
         Arrays.copyOf(hashes, size),
-        foundings);
+        foundings,
+        isRehearsal);
   }
 
   public int encodedBytes() {
@@ -336,6 +356,7 @@ public final class TermHistory {
     boolean withHashes = hasHashes();
     out.putInt(
         terms.length
+            | (isRehearsal ? IS_REHEARSAL : 0)
             | (withHashes ? HAS_HASHES : 0)
             | (withReaches ? HAS_REACHES : 0)
             | (foundings.isEmpty() ? 0 : HAS_FOUNDINGS));
@@ -360,11 +381,11 @@ public final class TermHistory {
     int count = in.remaining() < Integer.BYTES ? Integer.MAX_VALUE : in.getInt();
     boolean withReaches = count < 0;
     boolean withHashes = (count & HAS_HASHES) != 0;
-    int size = count & ~(HAS_HASHES | HAS_REACHES | HAS_FOUNDINGS);
+    int size = count & ~(HAS_HASHES | HAS_REACHES | HAS_FOUNDINGS | IS_REHEARSAL);
     if (size > in.remaining() / bytesPerTerm(withReaches, withHashes)) {
       throw new IllegalArgumentException("term history is cut short");
     }
-    var history = EMPTY.resized(size);
+    var history = ((count & IS_REHEARSAL) == 0 ? EMPTY : EMPTY.asRehearsal()).resized(size);
     for (int i = 0; i < size; i++) {
       long term = in.getLong();
       long firstSeqno = in.getLong();
@@ -409,6 +430,7 @@ public final class TermHistory {
         && Arrays.equals(gaps, that.gaps)
         && Arrays.equals(reaches, that.reaches)
         && Arrays.equals(hashes, that.hashes)
+        && isRehearsal == that.isRehearsal
         && foundings.equals(that.foundings);
   }
 
@@ -419,7 +441,7 @@ public final class TermHistory {
 
   @Override
   public String toString() {
-    var text = new StringJoiner(" ", "[", "]");
+    var text = new StringJoiner(" ", isRehearsal ? "rehearsal [" : "[", "]");
     for (int i = 0; i < terms.length; i++) {
       text.add((gaps[i] == Gap.NONE ? "" : gaps[i] + " ") + terms[i] + "." + firstSeqnos[i]);
     }

@@ -36,6 +36,9 @@ public final class Wire {
       Metadata.Key.of(
           "tidemark-failure-bin", ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
 
+  /** With this header a session's client says that it heeds the purpose in a greeting. */
+  public static final String READS_PURPOSE_HEADER = "tidemark-reads-purpose";
+
   private Wire() {}
 
   /** What a write takes from its session's credit. */

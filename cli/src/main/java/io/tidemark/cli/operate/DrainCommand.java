@@ -35,15 +35,18 @@ public final class DrainCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Inventory cluster = folder.cluster();
-    var _ = cluster.node(node); // Refuses a misspelt name.
     try (var nodes = admin.connect(cluster)) {
       NodeStatus leader = nodes.awaitStatus(nodes.awaitLeader());
+      if (!nodes.members().contains(node)) {
+        throw new IllegalArgumentException(
+            "no node '%s'; the nodes are %s".formatted(node, nodes.members()));
+      }
       List<String> others =
           leader.getReplicasList().stream()
               .filter(each -> !each.getNonVoter())
               .map(Replica::getName)
               .filter(name -> !name.equals(node) && !leader.getDrainedList().contains(name))
-              .filter(cluster.names()::contains)
+              .filter(nodes.members()::contains)
               .toList();
       if (!undo && nodes.statuses(others).isEmpty()) {
         throw new IllegalStateException(

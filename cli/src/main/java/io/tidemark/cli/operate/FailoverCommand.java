@@ -1,5 +1,6 @@
 package io.tidemark.cli.operate;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
@@ -28,6 +29,9 @@ import picocli.CommandLine.Parameters;
     name = "failover",
     description = "Make a standby region's nodes the voters, and remove all other voters for good.")
 public final class FailoverCommand implements Callable<Integer> {
+  /** A majority that runs has elected a leader by then. */
+  private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(15);
+
   @Mixin FolderOption folder = new FolderOption();
   @Mixin AdminOption admin = new AdminOption();
 
@@ -148,9 +152,12 @@ public final class FailoverCommand implements Callable<Integer> {
         .toList();
   }
 
-  private static List<Replica> replicasOf(Nodes nodes) {
+  private List<Replica> replicasOf(Nodes nodes) {
     try {
-      return nodes.awaitStatus(nodes.awaitLeader()).getReplicasList();
+      Duration patience = Comparators.min(ELECTION_PATIENCE, Duration.ofSeconds(seconds));
+      // After a recovery, the stand-ins may need long to elect a leader.
+      String leader = standIns.isEmpty() ? nodes.awaitLeader(patience) : nodes.awaitLeader();
+      return nodes.awaitStatus(leader).getReplicasList();
     } catch (Await.Timeout e) {
       throw new IllegalStateException(
           "nobody leads. If the majority is lost for good, name empty machines to take the lost voters' places, as NODE=HOST",

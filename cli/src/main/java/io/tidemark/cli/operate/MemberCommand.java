@@ -84,7 +84,7 @@ public final class MemberCommand {
     List<String> staying = cluster.names().stream().filter(n -> !n.equals(name)).toList();
     try (var nodes = admin.connect(cluster)) {
       files.requireCurrent(nodes, name);
-      NodeStatus before = leaderAmong(nodes, cluster.names());
+      NodeStatus before = nodes.awaitStatus(nodes.awaitLeader());
       Optional<Replica> counted =
           before.getReplicasList().stream().filter(r -> r.getName().equals(name)).findAny();
       int generation =

@@ -102,7 +102,8 @@ final class MemberFiles {
       throw new IllegalStateException(
           problem
               + ". Nothing was done. Use the folder in which the members were last changed,"
-              + " or repeat the 'member add' or 'replace' of each such member in this one");
+              + " or repeat the 'member add' or 'replace' of each such member in this one. A"
+              + " 'replace' shuts the present machine out");
     }
     System.err.println("tidemark: warning: " + problem + ". Install no node.toml from it yet");
   }

@@ -38,7 +38,7 @@ public final class ReplaceCommand implements Callable<Integer> {
     var files = new MemberFiles(file, folder);
     files.place(successor);
     try (var nodes = admin.connect(file)) {
-      if (!force && nodes.presented(node).isPresent()) {
+      if (!force && nodes.isRunning(node)) {
         throw new IllegalStateException(
             node + " is running, so nothing was done; check the name, and stop it or add --force");
       }

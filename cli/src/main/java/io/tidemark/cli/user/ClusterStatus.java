@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster as a whole, put together from what each node says of itself.
  *
+ * @param rehearsal whether it is a rehearsal of a restore, which serves no bank
  * @param failuresSurvivable null if no leader answered
  * @param limitedBy what stops writes or limits their rate; null if nothing does
  * @param stop null unless the cluster has stopped for the sake of a proved commit
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ClusterStatus(
     String cluster,
+    boolean rehearsal,
     boolean writable,
     @Nullable Integer failuresSurvivable,
     @Nullable String limitedBy,
@@ -166,6 +168,7 @@ record ClusterStatus(
     StopStatus stop = StopStatus.of(answers, best);
     return new ClusterStatus(
         best.getClusterId(),
+        answers.values().stream().anyMatch(NodeStatus::getRehearsal),
         best.getWritable() && admitsBanks(best) && stop == null && behindArchive.isEmpty(),
         leads(best) ? best.getFailuresSurvivable() : null,
         stop != null ? stop.reason() : behindArchive.orElse(limitOf(best)),
@@ -222,7 +225,12 @@ record ClusterStatus(
   String text() {
     List<List<String>> summary =
         List.of(
-            List.of("Cluster", cluster),
+            List.of(
+                "Cluster",
+                cluster
+                    + (rehearsal
+                        ? ": a REHEARSAL of a restore, which serves only administrators and auditors"
+                        : "")),
             List.of("Writes", writes(writable, takesPayments())),
             List.of("Survives", survives()),
             List.of("Limited by", Objects.requireNonNullElse(limitedBy, "nothing")),

@@ -116,6 +116,9 @@ final class Connection {
         builder.secondOpinion(each.url().toString());
       }
     }
+    if (node == null) {
+      builder.followMembers();
+    }
     if (cluster.names().stream().filter(name -> ClusterFolder.votes(folder.path(), name)).count()
         == 1) {
       builder.oneVoter();

@@ -5,6 +5,7 @@ import io.grpc.Status;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.tidemark.wire.Wire;
 import java.util.Base64;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class CallHeaders {
         .authority(authority)
         .path("/" + method)
         .add("content-type", CONTENT_TYPE)
+        .add(Wire.READS_PURPOSE_HEADER, "1")
         .add("te", "trailers");
   }
 

@@ -104,6 +104,13 @@ public record ReplicaStatus(
     if (!terms.isLost(id)) {
       return null;
     }
+    if (terms.isRehearsal() && id.term() < terms.incarnation().term()) {
+      return TidemarkException.about(
+          ErrorCode.NOT_FOUND,
+          id,
+          "this is a rehearsal of a restore, which lacks %s. Only the real cluster knows its status"
+              .formatted(id));
+    }
     return TidemarkException.about(
         ErrorCode.LOST,
         id,

@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tidemark.replica.answer.Rehearsals;
 import io.tidemark.replica.start.ReadyCheck;
 import io.tidemark.replica.start.ReadyCheck.Duty;
 import io.tidemark.server.config.Address;
@@ -120,6 +121,9 @@ public final class Probes {
     }
     if (status.filter(Probes::isDrained).isPresent()) {
       checks.add(new Check("in_service", false, "an admin has drained this node"));
+    }
+    if (status.filter(NodeStatus::getRehearsal).isPresent()) {
+      checks.add(new Check("real", false, Rehearsals.SERVES_NO_BANK));
     }
     Instant expiry = certificateExpiry.get();
     checks.add(new Check("certificate", Instant.now().isBefore(expiry), "expired at " + expiry));

@@ -94,7 +94,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
             .maxRequestMessageLength(Wire.MESSAGE_BYTES)
             .exceptionHandler(GrpcProtocol::status)
             .build();
-    server.service(service, inner -> interceptor.guard(inner, new GrpcProtocol()));
+    server.service(service, inner -> interceptor.guard(inner, new GrpcProtocol(sessions)));
   }
 
   @Override

@@ -20,14 +20,27 @@ final class GrpcProtocol implements CallInterceptor.Protocol {
   /** What gRPC puts before each message. */
   private static final int PREFIX_BYTES = 5;
 
+  private static final String SESSION_PATH =
+      "/" + TidemarkGrpc.getSessionMethod().getFullMethodName();
+
   private static final Set<String> STREAMING_PATHS =
       Set.of(
-          "/" + TidemarkGrpc.getSessionMethod().getFullMethodName(),
+          SESSION_PATH,
           "/" + ServerReflectionGrpc.getServerReflectionInfoMethod().getFullMethodName());
 
-  /** A compressed message could take far more memory than the gate has counted. */
+  private final Sessions sessions;
+
+  GrpcProtocol(Sessions sessions) {
+    this.sessions = sessions;
+  }
+
   @Override
   public void checkHeaders(ServiceRequestContext context) {
+    if (context.path().equals(SESSION_PATH)
+        && !context.request().headers().contains(Wire.READS_PURPOSE_HEADER)) {
+      sessions.requireSafeToGreet();
+    }
+    // A compressed message could take far more memory than the gate has counted.
     if (!context.request().headers().get("grpc-encoding", "identity").equals("identity")) {
       throw TidemarkException.badRequest("messages cannot be compressed; turn compression off");
     }

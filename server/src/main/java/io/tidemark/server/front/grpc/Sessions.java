@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.tidemark.api.Principal;
 import io.tidemark.consensus.Overview;
 import io.tidemark.log.Ancestry;
+import io.tidemark.replica.answer.Rehearsals;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.service.ReplicaService;
@@ -19,6 +20,7 @@ import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.Leadership;
+import io.tidemark.wire.v1.Purpose;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.Welcome;
@@ -47,6 +49,7 @@ public final class Sessions {
   private List<Replica> members;
   private Set<String> revoked;
   private @Nullable Ancestry ancestry;
+  private Purpose purpose = Purpose.PURPOSE_REAL;
 
   public Sessions(
       Supplier<NodeConfig> config,
@@ -97,10 +100,13 @@ public final class Sessions {
     List<Replica> now = members();
     Set<String> revokedNow = revocations.keys();
     Ancestry ancestryNow = replica.replicaStatus().ancestry();
+    Purpose purposeNow = operations.purpose();
     if (!now.equals(members)
+        || purposeNow != purpose
         || !revokedNow.equals(revoked)
         || !Objects.equals(ancestryNow, ancestry)) {
       ancestry = ancestryNow;
+      purpose = purposeNow;
       members = now;
       revoked = revokedNow;
       open.forEach(session -> session.mailbox().post(session::welcomeAgain));
@@ -119,6 +125,11 @@ public final class Sessions {
   private int load() {
     // A node can be short of speed with cores to spare, as when its host withholds them.
     return replica.writeFlow().isSaturated() ? 100 : load.percent();
+  }
+
+  /** Throws unless a client that does not read the greeting's purpose may have a session. */
+  void requireSafeToGreet() {
+    Rehearsals.requireSafeToGreet(operations.purpose(), config.get().incarnation());
   }
 
   StreamObserver<ClientMessage> open(
@@ -146,6 +157,7 @@ public final class Sessions {
     return welcome
         .setClusterId(config.get().cluster())
         .setIncarnation(config.get().incarnation())
+        .setPurpose(operations.purpose())
         .setNode(config.get().name())
         .setRegion(config.get().self().region())
         .addAllReplicas(members())

@@ -67,6 +67,10 @@ public final class GivenHeads {
   /** A signed head that reaches all that this node has reported Committed. */
   public SignedHead signNow() {
     replicaStatus.get().requireServing();
+    if (replicaStatus.get().terms().isRehearsal()) {
+      throw new TidemarkException(
+          ErrorCode.NOT_FOUND, "this is a rehearsal of a restore, which gives no heads");
+    }
     Signed newest = signed();
     if (newest == null) {
       throw replicaStatus.get().head() == null
@@ -89,11 +93,13 @@ public final class GivenHeads {
   }
 
   /**
-   * It reaches all that this node has reported Committed. Null until the node knows of a commit.
+   * It reaches all that this node has reported Committed. Null until the node knows of a commit,
+   * and in a rehearsal, whose heads the real cluster would call lost.
    */
   @Nullable Unsigned unsigned() {
-    Head own = replicaStatus.get().committedHead();
-    if (own == null) {
+    ReplicaStatus now = replicaStatus.get();
+    Head own = now.committedHead();
+    if (own == null || now.terms().isRehearsal()) {
       return null;
     }
     Head head = leadersHash.extend(own);

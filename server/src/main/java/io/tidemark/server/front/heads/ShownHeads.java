@@ -11,6 +11,7 @@ import io.tidemark.api.history.Head;
 import io.tidemark.api.history.SignedHead;
 import io.tidemark.consensus.history.HeadVerdict;
 import io.tidemark.consensus.history.Stop;
+import io.tidemark.replica.answer.Rehearsals;
 import io.tidemark.replica.read.ReadView;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
@@ -115,17 +116,28 @@ public final class ShownHeads {
    * thread.
    */
   CompletableFuture<List<Finding>> check(IdentityBudget account, List<CarriedHead> heads) {
-    if (!heads.isEmpty() && !account.heads().tryTake(heads.size())) {
+    if (heads.isEmpty()) {
+      return completedFuture(List.of());
+    }
+    if (!account.heads().tryTake(heads.size())) {
       return CompletableFuture.failedFuture(TOO_MANY);
     }
     List<CompletableFuture<Finding>> each = heads.stream().map(h -> check(account, h)).toList();
     return CompletableFuture.allOf(each.toArray(CompletableFuture<?>[]::new))
         .whenComplete((_, _) -> account.heads().release(heads.size()))
-        .thenApply(_ -> each.stream().map(CompletableFuture::resultNow).toList());
+        // An empty node may have learnt only meanwhile that it is a rehearsal's.
+        .handle(
+            (_, _) -> {
+              Rehearsals.requireJudgesHeads(replica.replicaStatus().terms());
+              return each.stream().map(CompletableFuture::join).toList();
+            });
   }
 
   private CompletableFuture<Finding> check(IdentityBudget account, CarriedHead shown) {
     Head head = shown.head();
+    if (replica.replicaStatus().terms().isRehearsal()) {
+      return completedFuture(Finding.NOT_REACHED);
+    }
     if (!shown.isSigned()) {
       return checkClaim(head);
     }

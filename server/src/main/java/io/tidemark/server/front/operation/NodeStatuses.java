@@ -190,6 +190,7 @@ public final class NodeStatuses {
             .setVolumeEncrypted(isVolumeEncrypted)
             .addAllWarnings(warnings)
             .setIncarnation(node.incarnation())
+            .setRehearsal(replicaStatus.terms().isRehearsal())
             .setRegion(node.self().region())
             .setRole(report.role())
             .setLeader(Objects.requireNonNullElse(replicaStatus.leader(), ""))

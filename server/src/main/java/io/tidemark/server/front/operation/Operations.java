@@ -4,8 +4,10 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.log.TermHistory;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadVersions;
+import io.tidemark.replica.answer.Rehearsals;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.feed.Feeds;
 import io.tidemark.server.archive.Reading;
@@ -31,6 +33,7 @@ import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
 import io.tidemark.wire.v1.GetReply;
+import io.tidemark.wire.v1.Purpose;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.ReportActRequest;
 import io.tidemark.wire.v1.Request;
@@ -63,7 +66,11 @@ public final class Operations {
   private final ExportSigning exports;
   private final String self;
   private final EventReaders eventReaders;
+  private final long incarnation;
   private volatile boolean stopping;
+
+  /** Once true it stays so, and saves each request a look at the replica's status. */
+  private boolean isReal;
 
   public Operations(
       Supplier<NodeConfig> config,
@@ -82,6 +89,7 @@ public final class Operations {
     this.heads = heads;
     this.sources = sources;
     this.self = config.get().name();
+    incarnation = config.get().incarnation();
     eventReaders = tally.eventReaders();
     this.orders = orders;
     this.revocations = sources.revocations();
@@ -112,11 +120,27 @@ public final class Operations {
     if (revocations.isRevoked(principal, caller.serial())) {
       throw Rights.revoked(principal);
     }
+    // A node that may be real lets a bank show its heads, and refuses only its requests.
+    if (purpose() == Purpose.PURPOSE_REHEARSAL) {
+      Rehearsals.requireServed(principal, Purpose.PURPOSE_REHEARSAL);
+    }
     revocations.requireCompleteFor(principal);
     if (System.currentTimeMillis() > caller.expiryMillis()) {
       throw TidemarkException.forbidden("the certificate of " + principal.name() + " has expired");
     }
     tally.countCaller(caller);
+  }
+
+  /** What this node's cluster is for. Any thread may ask. */
+  public Purpose purpose() {
+    if (isReal) {
+      return Purpose.PURPOSE_REAL;
+    }
+    TermHistory terms = sources.replica().replicaStatus().terms();
+    if (terms.size() > 0 && !terms.isRehearsal()) {
+      isReal = true;
+    }
+    return Rehearsals.purposeOf(terms, incarnation);
   }
 
   /**
@@ -127,6 +151,9 @@ public final class Operations {
     tally.countRequest(request.getOperationCase());
     try {
       Limits.require("a request's size", request.getSerializedSize(), Limits.REQUEST_BYTES);
+      if (!request.hasStatus()) {
+        Rehearsals.requireServed(origin.caller().principal(), purpose());
+      }
       long bytes = (long) request.getSerializedSize() + Admission.REQUEST_OVERHEAD_BYTES;
       if (request.hasWrite()) {
         if (stopping) {

@@ -120,6 +120,29 @@ class MembersIT {
     assertThat(shell.ok(addSecond + " --dir old")).contains("b-2 is a member");
   }
 
+  @Test
+  void anOldCopyOfTheFolderSeesAReplacedMachineAndDoesNotShutItOut() throws IOException {
+    var shell = new Shell(folder);
+    int port = Ports.find(12);
+    shell.ok("tidemark init --dir c --memory 128MiB a=127.0.0.1:" + port);
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/a-1/node.toml"));
+    shell.eventually("tidemark put --dir c notes k first", "Committed");
+    shell.ok("tidemark member add --dir c b-1 b=127.0.0.1:" + (port + 3));
+    shell.ok("cp -a c old");
+    shell.ok("tidemark replace --dir c b-1 127.0.0.1:" + (port + 6));
+    nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/b-1/node.toml"));
+    shell.eventually("tidemark get --dir c --node b-1 notes k", "first");
+
+    assertThat(shell.ok("tidemark status --dir old")).doesNotContain("no answer");
+    assertThat(shell.ok("tidemark compare --dir old")).contains("2 of 2");
+    assertThat(shell.run("tidemark replace --dir old b-1 127.0.0.1:" + (port + 9)).output())
+        .contains("b-1 is running");
+
+    shell.ok("tidemark member promote --dir old b-1");
+    shell.eventually("tidemark transfer-leader --dir old b-1", "b-1 leads");
+    assertThat(shell.ok("tidemark drain --dir old a-1")).contains("a-1 is drained");
+  }
+
   private static Optional<NodeStatus> asSent(Nodes direct) {
     try {
       return Optional.of(
