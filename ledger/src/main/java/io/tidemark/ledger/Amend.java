@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.api.RefusesNull;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +17,7 @@ public record Amend(List<Change> changes) {
    *
    * @param ifRevision declines unless the account is at this revision; null for any
    */
-  public record Change(String account, String details, @Nullable Long ifRevision) {
+  public record Change(String account, String details, @RefusesNull @Nullable Long ifRevision) {
     public Change {
       Require.owned("account", account);
       Require.text("details", Require.present("details", details));

@@ -1,6 +1,8 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * in any order. Given those in {@link #HISTORY} too, it also checks that the recorded payments,
  * nettings and fundings explain each account's balance, so that none was lost or paid twice.
  *
- * <p>Memory grows with banks, open holds and accounts beyond their credit, not with other accounts
- * or with payments. Not thread-safe.
+ * <p>Memory grows with banks, cycles, open holds and accounts beyond their credit, not with other
+ * accounts or with payments. Not thread-safe.
  */
 public final class Books {
   public static final List<Table> BALANCES =
@@ -48,7 +50,7 @@ public final class Books {
   private final Map<Bytes, Long> belowZero = new TreeMap<>();
 
   private final Map<Bytes, Long> excess = new HashMap<>();
-  private final List<String> cycleFaults = new ArrayList<>();
+  private final CycleCheck cycles = new CycleCheck();
   private Bytes lastPosition = Bytes.EMPTY;
   private @Nullable Book lastBook;
 
@@ -91,7 +93,23 @@ public final class Books {
     return withHistory ? Stream.concat(BALANCES.stream(), HISTORY.stream()).toList() : BALANCES;
   }
 
-  /** Takes one row of one of the {@link #tables}. */
+  /**
+   * Takes one row of one of the {@link #tables}, which must come in that order. With the history,
+   * each cycle's gains are then checked against its payments and nettings too.
+   */
+  public void add(Table table, Row row) {
+    if (withHistory && table.equals(Tables.CYCLES)) {
+      cycles.noteClose(row);
+    }
+    add(table, row.key(), row.value());
+  }
+
+  /** Says that the records up to this ID come as {@linkplain #addTotal totals}, not as rows. */
+  public void takeTotalsThrough(TxId last) {
+    cycles.lackEntriesThrough(last);
+  }
+
+  /** Takes one row in any order. A cycle that comes so is not checked against its entries. */
   public void add(Table table, Bytes key, Bytes value) {
     if (table.equals(Tables.AVAILABLE)) {
       Book book = addBalance(key, value.asLong());
@@ -102,6 +120,7 @@ public final class Books {
       }
     } else if (table.layout() == Table.Layout.RECORD) {
       total(table, key, value, this::addTotal);
+      cycles.addRecord(table, key, value);
     } else if (table.equals(Tables.HELD)) {
       addBalance(key, value.asLong()).held += value.asLong();
       addHeld(key, value.asLong());
@@ -112,7 +131,8 @@ public final class Books {
         excess.put(key, credit.excess());
       }
     } else if (table.equals(Tables.CYCLES)) {
-      addCycle(key, Cycle.decode(value));
+      cycles.addRow(
+          key, value, (position, gain) -> book(Bytes.utf8(position)).gainedInCycles += gain);
     } else if (table.equals(Tables.CLOSED_POSITIONS)) {
       book(key).closedPosition = value.asLong();
     } else if (table.equals(Tables.HOLDS)) {
@@ -173,7 +193,7 @@ public final class Books {
             faults.add("%s is overdrawn: %d".formatted(key.asUtf8(), available));
           }
         });
-    faults.addAll(cycleFaults);
+    faults.addAll(cycles.faults());
     new TreeMap<>(books).forEach((key, book) -> checkBank(key.asUtf8(), book, faults));
     heldWithoutHold.forEach(
         (key, excess) ->
@@ -209,7 +229,7 @@ public final class Books {
           "%s has a position of %d, but its accounts gained %d"
               .formatted(name, book.position, gained));
     }
-    if (book.gainedInCycles != book.closedPosition) {
+    if (!cycles.hasPages() && book.gainedInCycles != book.closedPosition) {
       faults.add(
           "%s had a position of %d at the last close, but its cycles add up to %d"
               .formatted(name, book.closedPosition, book.gainedInCycles));
@@ -229,23 +249,6 @@ public final class Books {
       lastBook = book(lastPosition);
     }
     return lastBook;
-  }
-
-  private void addCycle(Bytes name, Cycle cycle) {
-    Map<String, Long> sums = new TreeMap<>();
-    cycle
-        .gains()
-        .forEach(
-            (position, gain) -> {
-              book(Bytes.utf8(position)).gainedInCycles += gain;
-              sums.merge(Keys.localPart(position), gain, Long::sum);
-            });
-    sums.forEach(
-        (currency, sum) -> {
-          if (sum != 0) {
-            cycleFaults.add("the gains of cycle %s add up to %d %s".formatted(name, sum, currency));
-          }
-        });
   }
 
   private void addHeld(Bytes key, long amount) {
@@ -270,7 +273,7 @@ public final class Books {
   }
 
   /** Odd, so that no amount times it is zero. */
-  private static long weight(String account) {
+  static long weight(String account) {
     long hash = 0;
     for (int i = 0; i < account.length(); i++) {
       hash = (hash + account.charAt(i)) * 0x9e3779b97f4a7c15L;

@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.api.RefusesNull;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param releaseRest true to close the hold and give back what is left; otherwise that stays held
  */
 public record Capture(
-    String hold, @Nullable Long amount, @Nullable Boolean releaseRest, @Nullable String message) {
+    String hold,
+    @RefusesNull @Nullable Long amount,
+    @Nullable Boolean releaseRest,
+    @Nullable String message) {
   public Capture {
     Require.owned("hold", hold);
     if (amount != null) {

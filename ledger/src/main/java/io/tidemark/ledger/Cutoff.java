@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.api.RefusesNull;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Transaction;
 import java.time.Instant;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param atMs when it begins, in milliseconds since 1970
  * @param untilMs when payments are taken again; null for at the first close after {@code atMs}
  */
-public record Cutoff(@Nullable Long atMs, @Nullable Long untilMs) {
+public record Cutoff(@RefusesNull @Nullable Long atMs, @RefusesNull @Nullable Long untilMs) {
   public static final Cutoff NONE = new Cutoff(null, null);
 
   /** A smaller number is a time in seconds, which would stop all payments at once. */

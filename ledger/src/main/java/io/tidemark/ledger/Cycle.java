@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * A closed cycle, as it is stored.
  *
  * @param previous the cycle that closed before it, if any
- * @param gains how much each position changed since the close before, by {@code BANK/CURRENCY}
+ * @param gains how much each position changed since the close before, by {@code BANK/CURRENCY}. It
+ *     is empty if they are in {@link CyclePage}s
  */
 public record Cycle(long closedAtMs, @Nullable String previous, Map<String, Long> gains) {
 

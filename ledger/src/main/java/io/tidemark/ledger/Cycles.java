@@ -3,8 +3,8 @@ package io.tidemark.ledger;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +105,7 @@ public final class Cycles {
     return find(tx, parts[0]);
   }
 
-  private static @Nullable String lastClosed(Transaction tx) {
+  static @Nullable String lastClosed(Transaction tx) {
     Bytes last = tx.get(Tables.LAST_CYCLE, LAST);
     return last == null ? null : new Decoder(last).rest();
   }
@@ -116,27 +116,20 @@ public final class Cycles {
     if (tx.get(Tables.CYCLES, key) != null) {
       throw Declines.CYCLE_CLOSED;
     }
-    Map<String, Long> gains = new TreeMap<>();
-    for (Row position : tx.scan(Tables.POSITIONS, KeyRange.ALL, Integer.MAX_VALUE)) {
-      Bytes before = tx.get(Tables.CLOSED_POSITIONS, position.key());
-      long gain = gain(Tables.counter(before), position.value().asLong());
-      gains.put(position.key().asUtf8(), gain);
-      if (gain != 0) {
-        tx.put(Tables.CLOSED_POSITIONS, position.key(), position.value());
-      }
-    }
     String previous = lastClosed(tx);
-    tx.put(Tables.CYCLES, key, new Cycle(tx.now().toEpochMilli(), previous, gains).encode());
+    CycleGains.store(tx, close.cycle(), previous);
     tx.put(Tables.LAST_CYCLE, LAST, new Encoder().finish(close.cycle()));
     Rules.reopenAtClose(tx);
   }
 
-  /** Each position fits in 64 bits, but its swing in one cycle may not. */
-  private static long gain(long before, long now) {
-    try {
-      return Math.subtractExact(now, before);
-    } catch (ArithmeticException tooLarge) {
-      throw Bound.OVERFLOW;
+  /**
+   * Refuses a payment that follows a close in its own transaction. It would be in that cycle's
+   * statement, which ends at the transaction's ID, but in the next cycle's gains.
+   */
+  static void requireNotJustClosed(Transaction tx) {
+    if (tx.hasWritten(Tables.LAST_CYCLE, LAST)) {
+      throw TidemarkException.badRequest(
+          "a payment cannot follow ledger.close in one transaction; pay before the close, or in another transaction");
     }
   }
 
@@ -147,8 +140,7 @@ public final class Cycles {
     Row found = find(tx, query.cycle());
     Cycle cycle = Cycle.decode(found.value());
     Map<String, Map<String, Long>> positions = new TreeMap<>();
-    cycle
-        .gains()
+    CycleGains.of(tx, query.cycle(), cycle, query.bank())
         .forEach(
             (position, gain) ->
                 positions
@@ -171,7 +163,7 @@ public final class Cycles {
     Bytes key = Bytes.utf8(cycle);
     // A scan, because only a row tells which transaction wrote it.
     List<Row> found = tx.scan(Tables.CYCLES, new KeyRange(key, key.successor()), 1);
-    if (found.isEmpty()) {
+    if (found.isEmpty() || CyclePage.isKey(key)) {
       throw Declines.NO_SUCH_CYCLE;
     }
     return found.get(0);

@@ -38,7 +38,9 @@ final class EventTypes {
               .shownBy((caller, key, state) -> true, RowChange::key),
           // The event leaves out the banks' gains, which are what a cycle's row must keep secret.
           EventType.of(Closed.TYPE, Tables.CYCLES, EventTypes::closed)
-              .shownBy((caller, key, state) -> true, RowChange::key));
+              .shownBy(
+                  (caller, key, state) -> true,
+                  row -> CyclePage.isKey(row.key()) ? null : row.key()));
 
   private EventTypes() {}
 

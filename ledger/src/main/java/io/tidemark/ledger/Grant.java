@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tidemark.api.RefusesNull;
 import io.tidemark.api.TidemarkException;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param account one of the caller's accounts, or null for everything of the caller's. Then {@link
  *     Level#NONE} also withdraws the grants on single accounts
  */
-public record Grant(String grantee, Level level, @Nullable String account) {
+public record Grant(String grantee, Level level, @RefusesNull @Nullable String account) {
   public Grant {
     if (!Applications.isOne(Require.present("grantee", grantee))) {
       Require.name("grantee", grantee);

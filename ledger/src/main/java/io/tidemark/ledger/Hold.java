@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.RefusesNull;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Transaction;
 import java.time.Instant;
@@ -22,9 +23,9 @@ public record Hold(
     String to,
     long amount,
     String currency,
-    @Nullable Long expiresAtMs,
+    @RefusesNull @Nullable Long expiresAtMs,
     @Nullable String message,
-    @Nullable String controller) {
+    @RefusesNull @Nullable String controller) {
 
   /** The format of a row that has a controller. Release 0.2.0 cannot read it. */
   private static final byte CONTROLLED_FORMAT = 3;

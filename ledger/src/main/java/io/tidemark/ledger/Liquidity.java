@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,7 +95,7 @@ public final class Liquidity {
     }
   }
 
-  private record BankSums(String bank, Sums held, Sums credit) {}
+  private record BankSums(String bank, Sums held, Sums credit, ToLongFunction<String> atClose) {}
 
   static Page page(Transaction tx, Query query) {
     KeyRange range = KeyRange.ALL;
@@ -137,13 +138,14 @@ public final class Liquidity {
             tx,
             Tables.CREDIT,
             bank,
-            row -> Map.entry(Keys.currencyOf(row.key()), Credit.decode(row.value()).credit())));
+            row -> Map.entry(Keys.currencyOf(row.key()), Credit.decode(row.value()).credit())),
+        CycleGains.positionsAtLastClose(tx, bank));
   }
 
   private static Total total(Transaction tx, Row funded, BankSums sums) {
     String currency = Keys.currencyOf(funded.key());
     long position = Tables.counter(tx.get(Tables.POSITIONS, funded.key()));
-    long atClose = Tables.counter(tx.get(Tables.CLOSED_POSITIONS, funded.key()));
+    long atClose = sums.atClose().applyAsLong(funded.key().asUtf8());
     BigInteger balance = big(funded.value().asLong()).add(big(position));
     BigInteger held = sums.held().in(currency);
     BigInteger credit = sums.credit().in(currency);

@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.api.RefusesNull;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param procedure one that takes a {@link ProposedPayment}; null to have no policy
  */
-public record Policy(@Nullable String procedure) {
+public record Policy(@RefusesNull @Nullable String procedure) {
   public Policy {
     if (procedure != null) {
       Require.name("procedure", procedure);

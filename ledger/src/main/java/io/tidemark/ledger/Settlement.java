@@ -54,6 +54,7 @@ final class Settlement {
   }
 
   private static void pay(Transaction tx, Transfer paid, @Nullable String hold, Funds funds) {
+    Cycles.requireNotJustClosed(tx);
     funds.add(tx, paid.to(), paid.currency(), paid.amount());
     String payer = Keys.bankOf(paid.from());
     String payee = Keys.bankOf(paid.to());
@@ -95,6 +96,7 @@ final class Settlement {
     if (!Access.netsAsOperator(tx)) {
       Rules.in(tx).requireAllow(tx, netting);
     }
+    Cycles.requireNotJustClosed(tx);
     sums.forEach((account, sum) -> requireMayTakePart(tx, account, sum));
     // Credits go first, so that a lack of funds does not hide a payee that does not exist.
     sums.entrySet().stream()

@@ -85,7 +85,10 @@ public final class Tables {
   public static final Table RULES =
       Table.settings("l.rules").readableBy((caller, key, state) -> Access.runsNetwork(caller));
 
-  /** A closed cycle's name to its {@link Cycle}. Members read their part by a query. */
+  /**
+   * A closed cycle's name to its {@link Cycle}, and any {@link CyclePage}s. Members read their part
+   * by a query.
+   */
   public static final Table CYCLES =
       Table.of("l.cycle", Layout.APPEND)
           .readableBy((caller, key, state) -> Access.runsNetwork(caller));
@@ -94,7 +97,10 @@ public final class Tables {
   public static final Table LAST_CYCLE =
       Table.of("l.cycle-last", Layout.SMALL).readableBy(CYCLES.readRule());
 
-  /** {@code BANK/CURRENCY} to a counter: the position when the last cycle closed. */
+  /**
+   * {@code BANK/CURRENCY} to a counter: the position when the last cycle closed. It is empty once
+   * cycles have {@link CyclePage}s, which hold that instead.
+   */
   public static final Table CLOSED_POSITIONS =
       Table.of("l.po-closed", Layout.SMALL).readableBy(Access.BANK_OR_OPERATOR);
 
@@ -119,7 +125,9 @@ public final class Tables {
           entry(CREDIT, (key, value) -> Credit.decode(value)),
           entry(FROZEN, (key, value) -> word(value)),
           entry(RULES, (key, value) -> Rules.decode(value)),
-          entry(CYCLES, (key, value) -> Cycle.decode(value)),
+          entry(
+              CYCLES,
+              (key, value) -> CyclePage.isKey(key) ? CyclePage.decode(value) : Cycle.decode(value)),
           entry(CLOSED_POSITIONS, (key, value) -> value.asLong()));
 
   static final List<Table> ALL =

@@ -83,6 +83,22 @@ class BooksTest extends LedgerFixture {
   }
 
   @Test
+  void aGainThatWasPutIntoAnotherCycleThanItsPaymentIsFound() {
+    transfer(A, "a/1", "b/1", 10);
+    store.call(OPERATOR, Ledger.CLOSE, new Close("monday"));
+    store.call(OPERATOR, Ledger.CLOSE, new Close("tuesday"));
+    Map<Bytes, Bytes> cycles = store.rows(Tables.CYCLES);
+    Map<Bytes, Bytes> sound = Map.copyOf(cycles);
+
+    cycles.put(Bytes.utf8("monday"), new Cycle(1, null, Map.of()).encode());
+    var gains = Map.of("a/EUR", -10L, "b/EUR", 10L);
+    cycles.put(Bytes.utf8("tuesday"), new Cycle(2, "monday", gains).encode());
+
+    assertThat(store.faults()).hasSize(2).allMatch(fault -> fault.contains("in its statements"));
+    cycles.putAll(sound);
+  }
+
+  @Test
   void aDebitBeyondACreditThatWasCutIsFound() {
     store.call(OPERATOR, Ledger.LIMIT, new Limit("a/1", 50));
     transfer(A, "a/1", "a/2", 130);

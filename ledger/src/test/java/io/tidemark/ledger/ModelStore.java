@@ -52,6 +52,9 @@ final class ModelStore {
   /** False to date transactions as release 0.2.0 did, by {@link #now} alone. */
   boolean keepsDatesInOrder = true;
 
+  /** False while a node of the release before this one remains. */
+  boolean isOnlyRelease = true;
+
   Bytes requestIdPrefix = Bytes.utf8("r");
   int readsOfLastCall;
 
@@ -179,7 +182,11 @@ final class ModelStore {
 
   List<String> faults() {
     Books books = new Books(true);
-    books.tables().forEach(table -> rows(table).forEach((k, v) -> books.add(table, k, v)));
+    books
+        .tables()
+        .forEach(
+            table ->
+                rows(table).forEach((k, v) -> books.add(table, new Row(k, v, version(table, k)))));
     return books.report().faults();
   }
 
@@ -276,6 +283,11 @@ final class ModelStore {
     @Override
     public boolean remembers(Table table, Bytes key) {
       return get(REMEMBERED, Bytes.utf8(table.name() + ':').concat(key)) != null;
+    }
+
+    @Override
+    public boolean isOnlyRelease() {
+      return isOnlyRelease;
     }
 
     @Override

@@ -182,6 +182,24 @@ class OperatorTest extends LedgerFixture {
   }
 
   @Test
+  void aLargeCycleHasPagesOnlyOnceEveryNodeReadsThemAndFromThenOn() {
+    for (int i = 0; i < CycleGains.MOST_IN_ONE_ROW; i++) {
+      store.rows(Tables.POSITIONS).put(Keys.position("idle" + i, "EUR"), Bytes.ofLong(0));
+    }
+    int day = 0;
+    for (boolean isOnlyRelease : List.of(false, true, false)) {
+      store.isOnlyRelease = isOnlyRelease;
+      transfer(A, "a/1", "b/1", ++day);
+      store.call(OPERATOR, Ledger.CLOSE, new Close("day" + day));
+
+      assertThat(gains(B, "day" + day)).isEqualTo(Map.of("b", Map.of("EUR", (long) day)));
+      assertThat(store.rows(Tables.CYCLES).keySet().stream().anyMatch(CyclePage::isKey))
+          .isEqualTo(day > 1);
+      assertThat(store.rows(Tables.CLOSED_POSITIONS)).hasSize(day > 1 ? 0 : 2);
+    }
+  }
+
+  @Test
   void aCloseIsDeclinedWhileAGainIsTooLargeToRecord() {
     long most = Long.MAX_VALUE;
     store.call(ADMIN, Ledger.OPEN, open("a/g", "XAU", most));

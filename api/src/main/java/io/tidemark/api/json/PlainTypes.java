@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JacksonAnnotation;
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.OptBoolean;
+import io.tidemark.api.RefusesNull;
 import java.io.Serializable;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
@@ -49,6 +50,9 @@ final class PlainTypes {
   }
 
   private static boolean customises(Annotation annotation) {
+    if (annotation instanceof RefusesNull) {
+      return false;
+    }
     if (annotation instanceof JsonProperty property) {
       return property.required()
           || property.isRequired() != OptBoolean.DEFAULT

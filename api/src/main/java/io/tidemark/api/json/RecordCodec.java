@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import io.tidemark.api.RefusesNull;
 import io.tidemark.api.json.JsonDocument.Kind;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
@@ -27,7 +28,8 @@ final class RecordCodec implements JsonCodec {
    * @param zero what a lenient read gives a missing primitive; null for any other type
    */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Parameter(byte[] name, JsonCodec codec, @Nullable Object zero) {}
+  private record Parameter(
+      byte[] name, JsonCodec codec, @Nullable Object zero, boolean refusesNull) {}
 
   /**
    * A field that is written.
@@ -80,7 +82,8 @@ final class RecordCodec implements JsonCodec {
     return new Parameter(
         field.getName().getBytes(UTF_8),
         codecs.apply(component.getGenericType()),
-        type.isPrimitive() ? Array.get(Array.newInstance(type, 1), 0) : null);
+        type.isPrimitive() ? Array.get(Array.newInstance(type, 1), 0) : null,
+        component.isAnnotationPresent(RefusesNull.class));
   }
 
   private static Getter getter(BeanPropertyDefinition field, Function<Type, JsonCodec> codecs) {
@@ -113,6 +116,8 @@ final class RecordCodec implements JsonCodec {
         given |= 1L << index;
         if (in.kind(name + 1) != Kind.NULL) {
           values[index] = parameters[index].codec().read(in, name + 1, isLenient);
+        } else {
+          LeftToJackson.unless(!parameters[index].refusesNull());
         }
       }
     }

@@ -1,9 +1,13 @@
 package io.tidemark.api.procedure;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.KeyRange;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Principal;
+import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import java.time.Instant;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +85,15 @@ public interface Transaction extends Reader {
    */
   default @Nullable RetiredRecord retiredRecord(Table table) {
     return null;
+  }
+
+  /**
+   * Like {@link #scan} for up to {@link Limits#PAGE_ROWS} rows, which do not count among the keys
+   * that a transaction may read. Each counts among its bytes instead, with its key and 64 more. Use
+   * it to sum up a whole table. A write to any of those rows makes the transaction run again.
+   */
+  default List<Row> scanPage(Table table, KeyRange range) {
+    return scan(table, range, Limits.PAGE_ROWS);
   }
 
   void put(Table table, Bytes key, Bytes value);

@@ -79,6 +79,7 @@ final class AuditCommand extends ClientCommand {
     List<Bytes> banks =
         snapshot.scan(Tables.FUNDED.name(), KeyRange.ALL).stream().map(Row::key).toList();
     Summed summed = full && !reread ? addTotals(snapshot, books) : new Summed(TxId.ZERO, 0);
+    books.takeTotalsThrough(summed.through());
     long rows = summed.rows();
     long stepsDone = 0;
     TxId archived = TxId.ZERO;
@@ -92,7 +93,7 @@ final class AuditCommand extends ClientCommand {
           Rows kept = part.next();
           archived = Comparators.max(archived, kept.archivedThrough());
           for (Row row : kept) {
-            books.add(table, row.key(), row.value());
+            books.add(table, row);
             if (++rows % 4096 == 0) {
               int found = Collections.binarySearch(banks, row.key());
               bar.stepTo(stepsDone + (found < 0 ? -found - 1 : found));
@@ -147,8 +148,7 @@ final class AuditCommand extends ClientCommand {
           after,
           through,
           progress::stepTo,
-          (table, row) ->
-              books.add(Objects.requireNonNull(tables.get(table)), row.key(), row.value()));
+          (table, row) -> books.add(Objects.requireNonNull(tables.get(table)), row));
     }
   }
 

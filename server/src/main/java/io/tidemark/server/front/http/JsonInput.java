@@ -46,7 +46,9 @@ final class JsonInput {
       // A choice that is not taken, such as "delete": false, counts as left out.
       JsonToken value = in.nextToken();
       boolean isDeclined = value == JsonToken.VALUE_FALSE && field.getRealContainingOneof() != null;
-      if (value != JsonToken.VALUE_NULL && !isDeclined) {
+      // JavaScript sends NaN as null, and a bound that is left out is no bound.
+      boolean isNumber = field.getJavaType() == FieldDescriptor.JavaType.LONG;
+      if ((value != JsonToken.VALUE_NULL || isNumber) && !isDeclined) {
         set(message, field, in);
       }
     }

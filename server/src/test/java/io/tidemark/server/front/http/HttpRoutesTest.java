@@ -121,6 +121,7 @@ class HttpRoutesTest {
           POST | /v1/commit                     | {"mutation": []}                               | mutation
           POST | /v1/commit                     | {"mutations": [{"put": "", "delete": true}]}   | only
           POST | /v1/commit                     | {"mutations": [{"add": {"delta": 1.5}}]}       | integer
+          POST | /v1/commit                     | {"mutations": [{"add": {"min": null}}]}        | integer
           POST | /v1/commit                     | {"mutations": [{"key": "not base64"}]}         | Base64
           POST | /v1/commit                     | {"mutations": [{"table": "t\\ud83d"}]}         | surrogate
           POST | /v1/status                     |                                                | there is no

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ final class ReadWriteSet implements StoredReader {
 
   /** Up to this many keys are searched in a row, which is quicker than building a map. */
   private static final int FEW_KEYS = 12;
+
+  /** What a scanned row counts beside its key and value, where only bytes are counted. */
+  private static final int ROW_BYTES = 64;
 
   /** So many deferred look-ups are made at once. */
   private static final int FETCH_BATCH = 64;
@@ -82,6 +86,7 @@ final class ReadWriteSet implements StoredReader {
   private final List<byte[]> scannedValues = new ArrayList<>();
 
   private boolean stopsAtRanges;
+  private boolean countsOnlyBytes;
   private boolean hasAccessedSetting;
   private long bytesRead;
   private int keysWritten;
@@ -272,6 +277,16 @@ final class ReadWriteSet implements StoredReader {
   private Cursor rowsBefore(Span span, Order order) {
     predicted.requireKnown(span);
     return predicted.over(reads.cursor(span, order), span, order);
+  }
+
+  /** Runs a scan whose rows count as bytes and not as keys, since only its range is validated. */
+  <T> T countingOnlyBytes(Supplier<T> scan) {
+    countsOnlyBytes = true;
+    try {
+      return scan.get();
+    } finally {
+      countsOnlyBytes = false;
+    }
   }
 
   /** For a run that is of no use if it reads a range, and so is stopped before it does. */
@@ -537,7 +552,11 @@ final class ReadWriteSet implements StoredReader {
         last = rows.key();
         if (!isIndex) { // An entry's row is read next, and counts for both.
           byte[] value = rows.value().value();
-          countKeyRead(new StoredKey(last));
+          if (countsOnlyBytes) {
+            countBytesRead(last.length + ROW_BYTES);
+          } else {
+            countKeyRead(new StoredKey(last));
+          }
           countBytesRead(value.length);
           scannedValues.add(value);
         }

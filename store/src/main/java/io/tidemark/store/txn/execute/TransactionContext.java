@@ -403,6 +403,12 @@ final class TransactionContext implements StoredTransaction {
   }
 
   @Override
+  public List<Row> scanPage(Table table, KeyRange range) {
+    requireUsable();
+    return readWriteSet.countingOnlyBytes(() -> scan(table, range, Limits.PAGE_ROWS));
+  }
+
+  @Override
   public List<Row> scanIndex(
       Table table, Index index, KeyRange indexKeys, Order order, @Nullable Row after, int limit) {
     try {
