@@ -383,21 +383,9 @@ public final class Nodes implements AutoCloseable {
         leader -> leader.changeMember(request));
   }
 
-  /**
-   * Tells all nodes where a machine is, or that it has left. Returns false if the cluster cannot
-   * carry addresses, since a node still runs release 0.2.0.
-   */
-  public boolean announce(AddressBook.Listing change) {
-    try {
-      call("the node's address", NodeRegister.LIST_NODE, change);
-      return true;
-    } catch (StatusRuntimeException e) {
-      Status.Code code = e.getStatus().getCode();
-      if (code == Status.Code.NOT_FOUND || code == Status.Code.INVALID_ARGUMENT) {
-        return false;
-      }
-      throw e;
-    }
+  /** Tells all nodes where a machine is, or that it has left. They then need no new file. */
+  public void announce(AddressBook.Listing change) {
+    call("the node's address", NodeRegister.LIST_NODE, change);
   }
 
   /** Calls a procedure that may be repeated, until the call is Committed. */

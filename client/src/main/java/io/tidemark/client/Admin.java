@@ -262,7 +262,7 @@ public final class Admin {
 
   /**
    * Adds to the audit trail an act that no node sees, such as an export. Returns a signed head that
-   * says who reported what, which is empty until every node is upgraded.
+   * says who reported what.
    */
   public String reportAct(String act, String details) {
     return send(Route.NEARBY, ReportActRequest.newBuilder().setAct(act).setDetails(details))

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The heads on one session: it shows the client's to the node, and takes the node's. The node holds
  * the requests that follow until it has found the shown heads in its log, so the client need not
- * wait. A node of release 0.2.0 ignores all of this.
+ * wait.
  */
 final class HeadExchange {
   private static final TidemarkException UNANSWERED =

@@ -172,11 +172,8 @@ final class Standings {
     standing.goodUntilNanos = Math.max(standing.goodUntilNanos, vouchedAtNanos + LIFE.toNanos());
     if (nanosLeft(standing) > 0) {
       standing.isOnlyVoter = voters(standing.welcome) == 1;
-      // A node of release 0.2.0 names no history, and can show no head.
       expectsOthers =
-          standing.welcome.getReplicasCount() >= LEAST_NODES
-              && voters(standing.welcome) > 1
-              && (expectsOthers || !standing.welcome.getHistory().isEmpty());
+          standing.welcome.getReplicasCount() >= LEAST_NODES && voters(standing.welcome) > 1;
     }
   }
 

@@ -147,11 +147,10 @@ public final class Consensus {
 
   /**
    * The newest head that this node may sign: it is Committed, and on this node's disk. Null until
-   * the cluster has moved to {@link Membership#HEADS_PROTOCOL}, and while the node is unconfirmed
-   * or stopped.
+   * the cluster {@link #hasLeftOldReleases}, and while the node is unconfirmed or stopped.
    */
   public @Nullable Head head() {
-    return log.keepsHeads() && confirmed() && stop() == null ? state.floors().ownHead() : null;
+    return hasLeftOldReleases() && confirmed() && stop() == null ? state.floors().ownHead() : null;
   }
 
   /** The head at the end of a committed entry, or null if that has left memory. */
@@ -275,13 +274,9 @@ public final class Consensus {
     return roles.current() instanceof Leader leader && leader.change(change, clock.getAsLong());
   }
 
-  /**
-   * The newest version of the peer protocol that every member is known, for good, to speak. An
-   * entry of a kind or format that a version brought in may be proposed only once this has reached
-   * it.
-   */
-  public int protocol() {
-    return log.committedProtocol();
+  /** See {@link ReplicatedLog#hasLeftOldReleases}. */
+  public boolean hasLeftOldReleases() {
+    return log.hasLeftOldReleases();
   }
 
   /**
@@ -289,7 +284,7 @@ public final class Consensus {
    * used. After a start it is false until the node knows of that commit again.
    */
   public boolean isOnlyRelease() {
-    return protocol() >= Membership.NEWEST_PROTOCOL;
+    return log.committedProtocol() >= Membership.NEWEST_PROTOCOL;
   }
 
   /**

@@ -46,7 +46,7 @@ final class Access {
       throw TidemarkException.forbidden("only a member may grant, and only what is its own");
     }
     if (grant.level() != Level.NONE && Applications.isOne(grant.grantee())) {
-      Applications.requireActive(tx, grant.grantee(), "a grant to an application");
+      Applications.requireActive(tx, grant.grantee());
     }
     Bytes key = grantKey(owner.name(), grant.grantee(), account);
     Bytes wide = grantKey(owner.name(), grant.grantee(), null);

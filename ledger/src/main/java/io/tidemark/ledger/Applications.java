@@ -28,8 +28,7 @@ final class Applications {
   }
 
   /** A misspelt name would lock a hold's funds, or leave a grant to whoever takes it later. */
-  static void requireActive(Transaction tx, String party, String what) {
-    Require.upgraded(tx, what);
+  static void requireActive(Transaction tx, String party) {
     if (!tx.hasApplication(party.substring(PREFIX.length()))) {
       throw Declines.NO_SUCH_APPLICATION;
     }

@@ -31,7 +31,7 @@ final class Holds {
   static void place(Transaction tx, Hold hold) {
     Access.requireSpend(tx, hold.from());
     if (hold.controller() != null) {
-      Applications.requireActive(tx, hold.controller(), "a hold with a controller");
+      Applications.requireActive(tx, hold.controller());
     }
     requireRulesAllow(tx, Rules.in(tx), Kind.HOLD, hold, hold.amount(), hold.message());
     Bytes key = Bytes.utf8(hold.hold());

@@ -6,7 +6,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.api.procedure.Transaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -80,14 +79,6 @@ final class Require {
     // A char takes at most three bytes, so ordinary messages need not be encoded to be measured.
     if (value != null && value.length() > TEXT_BYTES / 3) {
       Limits.require("the size of " + field, value.getBytes(UTF_8).length, TEXT_BYTES);
-    }
-  }
-
-  /** Refuses what release 0.2.0 would ignore or misread, while it may still come to lead. */
-  static void upgraded(Transaction tx, String what) {
-    if (!tx.isClusterUpgraded()) {
-      throw TidemarkException.badRequest(
-          what + " needs release 0.3.0 on every node; finish the cluster's upgrade first");
     }
   }
 

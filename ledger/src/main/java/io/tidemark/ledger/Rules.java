@@ -37,7 +37,6 @@ public record Rules(@Nullable String policy, @Nullable Cutoff cutoff) {
     Access.requireRunsNetwork(tx, "set the policy");
     String procedure = policy.procedure();
     if (procedure != null) {
-      Require.upgraded(tx, "a policy");
       if (procedure.startsWith(Ledger.NAME + '.') || procedure.startsWith("sys.")) {
         throw TidemarkException.badRequest(procedure + " is built in, and cannot be the policy");
       }
@@ -50,9 +49,6 @@ public record Rules(@Nullable String policy, @Nullable Cutoff cutoff) {
 
   static void setCutoff(Transaction tx, Cutoff cutoff) {
     Access.requireRunsNetwork(tx, "set the cut-off");
-    if (cutoff.atMs() != null) {
-      Require.upgraded(tx, "a cut-off");
-    }
     new Rules(in(tx).policy, cutoff.atMs() == null ? null : cutoff).store(tx);
   }
 

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A commit that a node has had proof of. No log that lacks it may lead.
  *
- * @param head the proof. It is null for what release 0.2.0 stored or sent, which says only that a
- *     log that ends before {@code id} lacks a commit
+ * @param head the proof. It is null for a bare ID in a logbook or in a vote of release 0.2.0, which
+ *     says only that a log that ends before {@code id} lacks a commit
  * @param holder the node whose disk held the commit, or {@link #ARCHIVE}; empty if not known
  * @param serial that of the certificate that signed the head; empty if it came unsigned
  * @param forked whether some node has committed something else in its place

@@ -25,13 +25,13 @@ import org.slf4j.LoggerFactory;
 public final class Logbook {
   private static final Logger LOG = LoggerFactory.getLogger(Logbook.class);
 
-  /** Release 0.2.0 reads and writes the ID in the first copy, and ignores the rest. */
+  /** Release 0.2.0 wrote only the first copy, with a bare ID. */
   private static final Framing FORMAT = new TwoCopies(new FileEnvelope("TMLB", 1, "logbook"));
 
   /**
    * A commit that was on the node's disk.
    *
-   * @param head null until the cluster keeps heads. The ID alone shows that a log is too short, but
+   * @param head null if the node had none to give. The ID alone shows that a log is too short, but
    *     not that it has gone on in another history
    */
   public record Note(TxId id, @Nullable Head head) {
@@ -70,7 +70,7 @@ public final class Logbook {
 
   /**
    * The same, for a node that has had its logbook in another folder. That one counts too, and is
-   * kept up to date until the first head, because until then the node may go back to release 0.2.0.
+   * deleted at the first head.
    */
   public Logbook(Supplier<Disk> folder, String name, Supplier<Disk> formerFolder) {
     this(folder, name);
@@ -124,8 +124,6 @@ public final class Logbook {
     if (old != null && head().isPresent()) {
       old.attempt(() -> old.file().delete());
       former = null;
-    } else if (old != null) {
-      old.note(new Note(held.id(), null));
     }
   }
 

@@ -20,13 +20,10 @@ import java.util.TreeMap;
 public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
   public static final int MAX_MEMBERS = 63;
 
-  /** The version that every cluster starts with, in this release and all later ones. */
+  /** The version of release 0.2.0, and of a log that has yet to name one. */
   public static final int FIRST_PROTOCOL = 7;
 
-  /**
-   * The version that release 0.3.0 brings in. Until a list with it is Committed, a node may go back
-   * to 0.2.0, so nothing is stored that 0.2.0 cannot read.
-   */
+  /** The version of release 0.3.0, from which on each term has a hash. */
   public static final int HEADS_PROTOCOL = 8;
 
   /** The version of release 0.4.0, the oldest that this one can share a cluster with. */
@@ -49,7 +46,7 @@ public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
     JOINING,
     /**
      * A voter that the leader removes or replaces next. It still votes, and a roll call counts lost
-     * disks both with and without it. Listed only from {@link #HEADS_PROTOCOL} on.
+     * disks both with and without it.
      */
     LEAVING;
 

@@ -19,16 +19,10 @@ final class VoteFile {
 
   private static final FileEnvelope FORMAT = new FileEnvelope("TMVT", 1, 4, "vote file");
 
-  /** Release 0.3.0 reads this version. */
-  private static final FileEnvelope WITHOUT_RECOVERY = new FileEnvelope("TMVT", 1, 3, "vote file");
-
-  /** Release 0.2.0 reads this version. It has room for one floor with no head. */
-  private static final FileEnvelope WITHOUT_HEADS = new FileEnvelope("TMVT", 1, 2, "vote file");
-
   private static final int MAX_FLOOR_BYTES = 4 + StoredHead.BYTES + 2 * Floor.MAX_TEXT_BYTES;
   private static final int MAX_BOOT_BYTES = 1 + 255 + Integer.BYTES + Long.BYTES;
 
-  /** Ends the boots if floors or a loss follow. Release 0.2.0 reads only the ID after it. */
+  /** Ends the boots if floors or a loss follow. In version 2, only an ID may come after it. */
   private static final byte NO_NAME = 0;
 
   /** Stands in place of a loss's length, if a clean stop follows. A lost disk has none. */
@@ -79,9 +73,7 @@ final class VoteFile {
       }
       floors.forEach(floor -> putIfItHasAHead(body, floor));
     }
-    boolean hasHeads = floors.stream().anyMatch(floor -> floor.head() != null);
-    FileEnvelope older = hasHeads || stop != null ? WITHOUT_RECOVERY : WITHOUT_HEADS;
-    disk.replace(NAME, (recovers ? FORMAT : older).wrap(body.flip()));
+    disk.replace(NAME, FORMAT.wrap(body.flip()));
   }
 
   private static void putCleanStop(ByteBuffer out, CleanStop stop) {

@@ -133,7 +133,7 @@ class LogbookTest {
   }
 
   @Test
-  void theFormerLogbookCountsAndStaysReadableForTheLastReleaseUntilTheFirstHead() {
+  void theLogbookInTheFormerFolderCountsUntilTheFirstHead() {
     var release020 = new FileEnvelope("TMLB", 1, "logbook");
     var cache = new SimulatedDisk(random);
     var lasting = new SimulatedDisk(random);
@@ -142,10 +142,8 @@ class LogbookTest {
     var logbook = new Logbook(() -> lasting, "a", () -> cache);
     assertThat(logbook.held().ifSound()).contains(new TxId(2, 7));
     logbook.note(bare(2, 9));
-    for (Disk disk : List.of(cache, lasting)) {
-      ByteBuffer body = release020.read(disk.open("a")).orElseThrow();
-      assertThat(new TxId(body.getLong(), body.getLong())).isEqualTo(new TxId(2, 9));
-    }
+    assertThat(new Logbook(() -> lasting, "a", () -> cache).held().ifSound())
+        .contains(new TxId(2, 9));
 
     logbook.note(withHead(2, 10));
     assertThat(cache.list()).isEmpty();

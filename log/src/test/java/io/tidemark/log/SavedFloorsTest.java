@@ -6,7 +6,6 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
-import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -36,7 +35,7 @@ class SavedFloorsTest {
   }
 
   @Test
-  void aFloorWithoutAHeadIsStoredAsRelease020StoredAMissedCommit() {
+  void aMissedCommitThatRelease020StoredIsReadAsAFloorWithoutAHead() {
     Vote vote = new Vote(3, null, true).withFloors(List.of(WITHOUT_HEAD));
     var oldFormat = new FileEnvelope("TMVT", 1, 2, "vote file");
     ByteBuffer oldBody =
@@ -48,12 +47,7 @@ class SavedFloorsTest {
             .putLong(24)
             .flip();
 
-    disk.replace(VoteFile.NAME, oldFormat.wrap(oldBody.duplicate()));
+    disk.replace(VoteFile.NAME, oldFormat.wrap(oldBody));
     assertThat(VoteFile.read(disk)).contains(vote);
-
-    VoteFile.write(disk, vote);
-    try (Disk.File file = disk.open(VoteFile.NAME)) {
-      assertThat(oldFormat.read(file).orElseThrow().limit(30)).isEqualTo(oldBody);
-    }
   }
 }

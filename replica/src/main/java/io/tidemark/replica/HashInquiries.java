@@ -56,7 +56,7 @@ final class HashInquiries {
     this.judgeAlone = judgeAlone;
   }
 
-  /** What the first peer that knows has found. Earlier releases would not answer. */
+  /** What the first peer that knows has found. */
   CompletableFuture<HashCheck> ask(Head head, @Nullable Head committed, long nowNanos) {
     Membership members = consensus.membership();
     Set<String> peers =
@@ -64,7 +64,7 @@ final class HashInquiries {
             .map(NodeId::name)
             .filter(name -> !name.equals(self))
             .collect(Collectors.toCollection(TreeSet::new));
-    if (committed == null || peers.isEmpty() || members.protocol() < Membership.OLDEST_PROTOCOL) {
+    if (committed == null || peers.isEmpty()) {
       return completedFuture(HashCheck.UNKNOWN);
     }
     var question = new Question(head, committed);

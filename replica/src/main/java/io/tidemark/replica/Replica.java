@@ -322,6 +322,7 @@ public final class Replica {
 
   private Readiness currentReadiness(@Nullable Stop stop) {
     Vote vote = log.vote();
+    boolean hasCaughtUp = applier.committed().seqno() >= catchUpSeqno;
     return Readiness.READY
         .require(ReadyCheck.HISTORY, stop == null, stop == null ? "" : stop.reason())
         .require(
@@ -333,10 +334,11 @@ public final class Replica {
             !applier.suspended(),
             environment.hasState() ? "installing a checkpoint" : Reporter.AWAITS_STATE)
         .require(ReadyCheck.CLOCK, environment.knowsTime(), Reporter.AWAITS_CLOCKS)
+        .require(ReadyCheck.CONFIRMED, hasCaughtUp, "not caught up since the start")
         .require(
             ReadyCheck.CONFIRMED,
-            applier.committed().seqno() >= catchUpSeqno,
-            "not caught up since the start");
+            !hasCaughtUp || consensus.hasLeftOldReleases(),
+            "a member may still run a release before 0.4.0; upgrade every such member");
   }
 
   private void sendLater(String to, ReadIndex message) {

@@ -204,10 +204,7 @@ public interface Transaction extends Reader {
    */
   default void beginCall(int number) {}
 
-  /**
-   * Whether every node runs at least release 0.3.0, for good. Until then an earlier release may
-   * lead at any moment, and would ignore or misread what only this one writes.
-   */
+  /** Whether every node runs at least release 0.3.0, for good. That is now always so. */
   default boolean isClusterUpgraded() {
     return true;
   }

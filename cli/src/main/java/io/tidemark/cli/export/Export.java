@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
@@ -123,23 +122,14 @@ final class Export {
     }
   }
 
-  /** Has a node record the export and sign its hash. A node of release 0.2.0 knows of neither. */
+  /** Has a node record the export and sign its hash. */
   private void sign(TidemarkClient client, Snapshot snapshot, Manifest manifest)
       throws IOException {
-    try {
-      String note =
-          client
-              .admin()
-              .reportExport(
-                  manifest.report(), snapshot, scope.recordAfter(), scope.recordThrough());
-      if (!note.isEmpty()) {
-        replace(Manifest.SIGNATURE, Bytes.utf8(note).array());
-      }
-    } catch (TidemarkException e) {
-      if (e.code() != ErrorCode.BAD_REQUEST) {
-        throw e;
-      }
-    }
+    String note =
+        client
+            .admin()
+            .reportExport(manifest.report(), snapshot, scope.recordAfter(), scope.recordThrough());
+    replace(Manifest.SIGNATURE, Bytes.utf8(note).array());
   }
 
   private TableFile writeTable(

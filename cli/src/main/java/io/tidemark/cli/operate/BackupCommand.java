@@ -239,9 +239,6 @@ public final class BackupCommand extends ClientCommand {
       bar.stepTo(plainBytes);
       admin.resumeBackup(kept.version(), kept.lastKey(), out);
     }
-    if (!kept.isSigned()) {
-      PartialBackup.finish(partial);
-    }
   }
 
   private static TidemarkException withoutMajority(TidemarkException e) {

@@ -53,7 +53,7 @@ public final class MemberCommand {
               ClusterFolder.open(folder.path()).noteVotes(name, false);
             }
             files.write();
-            files.announce(AddressBook.Listing.of(member.withGeneration(generation)), nodes);
+            nodes.announce(AddressBook.Listing.of(member.withGeneration(generation)));
           });
     }
     System.out.printf(
@@ -63,7 +63,6 @@ public final class MemberCommand {
           2. if it is to vote, run 'tidemark member promote %s' once it has caught up
         """,
         name, folder.path().resolve(name), member.url().getHost(), name);
-    System.out.print(files.remainingStep());
   }
 
   @Command(name = "promote", description = "Make a node that has caught up a voter.")
@@ -96,7 +95,7 @@ public final class MemberCommand {
           () -> {
             files.revoke(name, nodes);
             if (inFolder || counted.isPresent()) {
-              files.announce(AddressBook.Listing.removed(name, generation), nodes);
+              nodes.announce(AddressBook.Listing.removed(name, generation));
             }
             if (inFolder) {
               files.write();
@@ -107,8 +106,8 @@ public final class MemberCommand {
         return;
       }
       System.out.printf(
-          "%s is out, and its certificates from this folder are revoked: %s. Now stop it.%n%s",
-          name, voters, files.remainingStep());
+          "%s is out, and its certificates from this folder are revoked: %s. Now stop it.%n",
+          name, voters);
       warnIfWeaker(before.getFailuresSurvivable(), nodes, staying);
     }
   }

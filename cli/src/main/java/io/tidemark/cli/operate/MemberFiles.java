@@ -18,7 +18,6 @@ import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.server.identity.Identity;
-import io.tidemark.server.placement.AddressBook;
 import io.tidemark.server.provenance.Signers;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
@@ -44,7 +43,6 @@ final class MemberFiles {
   private final ClusterFolder folder;
   private final Map<String, NodeConfig> configs = new LinkedHashMap<>();
   private final NodeConfig model;
-  private boolean isAnnounced = true;
 
   MemberFiles(Inventory inventory, Path path) throws IOException {
     this.inventory = inventory;
@@ -146,19 +144,6 @@ final class MemberFiles {
   /** The member's generation in the files as they were read, or 0. */
   int generationOf(String name) {
     return model.member(name).map(Member::generation).orElse(0);
-  }
-
-  /** Tells the running nodes of the change, so that they need no new file. */
-  void announce(AddressBook.Listing change, Nodes nodes) {
-    isAnnounced = nodes.announce(change);
-  }
-
-  /** A line for the end of a command's output, if the change could not be announced. */
-  String remainingStep() {
-    return isAnnounced
-        ? ""
-        : "As the cluster's upgrade is unfinished, also copy each other node's node.toml from %s to its machine. It needs no restart.%n"
-            .formatted(folder.root());
   }
 
   /** Revokes every certificate of the node: after a rotation it may hold an earlier one. */

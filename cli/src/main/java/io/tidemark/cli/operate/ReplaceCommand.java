@@ -51,7 +51,7 @@ public final class ReplaceCommand implements Callable<Integer> {
             files.revoke(node, nodes);
             files.certify(successor, generation);
             files.write();
-            files.announce(AddressBook.Listing.of(successor.withGeneration(generation)), nodes);
+            nodes.announce(AddressBook.Listing.of(successor.withGeneration(generation)));
           });
     }
     System.out.printf(
@@ -60,7 +60,6 @@ public final class ReplaceCommand implements Callable<Integer> {
         revoked. Now copy %s/ to %s, and run 'tidemark start node.toml' there.
         """,
         node, folder.resolve(node), successor.url().getHost());
-    System.out.print(files.remainingStep());
     return 0;
   }
 }

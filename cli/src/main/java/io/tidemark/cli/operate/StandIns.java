@@ -72,7 +72,7 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
       var files = new MemberFiles(cluster, folder.path());
       for (Member member : members) {
         int generation = files.generationOf(member.name());
-        files.announce(AddressBook.Listing.of(member.withGeneration(generation)), nodes);
+        nodes.announce(AddressBook.Listing.of(member.withGeneration(generation)));
       }
     }
   }

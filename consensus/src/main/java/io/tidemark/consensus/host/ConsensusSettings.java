@@ -76,6 +76,11 @@ public record ConsensusSettings(
     return Duration.ofMillis(Long.getLong(LEASE_PROPERTY, DEFAULT_LEASE.toMillis()));
   }
 
+  /** The version of the release before this build. No older one may share a cluster with it. */
+  public int oldestProtocol() {
+    return protocol - 1;
+  }
+
   public Timing timing() {
     return new Timing(lease.toNanos());
   }

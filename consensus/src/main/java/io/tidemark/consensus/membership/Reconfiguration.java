@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reconfiguration {
   private final NodeId self;
   private final int protocol;
+  private final int oldestProtocol;
   private final Timing timing;
   private final long term;
   private final ReplicatedLog log;
@@ -53,6 +54,7 @@ public final class Reconfiguration {
       Host host) {
     self = settings.self();
     protocol = settings.protocol();
+    oldestProtocol = settings.oldestProtocol();
     timing = settings.timing();
     this.term = term;
     this.log = log;
@@ -110,12 +112,17 @@ public final class Reconfiguration {
         now);
   }
 
-  /** Records a newer version once every member speaks it, non-voters included. */
+  /**
+   * Records a newer version once every member speaks it, non-voters included. The oldest version
+   * that this release speaks waits for nobody: a member that lacks it is refused anyway, and the
+   * leader takes no write before it.
+   */
   private void markProtocol(long now) {
     int shared = protocol;
     for (Progress follower : followers.all()) {
       shared = Math.min(shared, follower.contact().protocol(now));
     }
+    shared = Math.max(shared, oldestProtocol);
     if (shared > log.membership().protocol() && mayChange()) {
       host.note("moves the cluster to protocol " + shared);
       append(new Membership(log.membership().members(), shared), now);
@@ -146,10 +153,6 @@ public final class Reconfiguration {
     Membership present = log.membership();
     if (next.quorum() >= present.quorum()) {
       return next;
-    }
-    if (present.protocol() < Membership.HEADS_PROTOCOL) {
-      throw new IllegalArgumentException(
-          "an even number of voters cannot safely lose one while a node runs 0.2.0; finish the upgrade, or add a voter first");
     }
     afterLeaving = next;
     NodeId leaving =

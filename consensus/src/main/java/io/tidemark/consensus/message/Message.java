@@ -72,7 +72,6 @@ public sealed interface Message {
 
   /** Helps to make a majority, and so says what its sender's clock shows. */
   interface Stamped {
-    /** In a vote or a request for one of release 0.3.0, which has none, it is {@code NEVER}. */
     long stamp();
   }
 
@@ -144,7 +143,6 @@ public sealed interface Message {
    * @param justStarted whether it would ignore a hand-over, as its last process may back a lease
    * @param slow whether its disk, processor or storage engine has often been slow of late
    * @param proposalsQueue whether its proposals queue on their way to the leader
-   * @param archived what it knows of the archive, while a member may still run release 0.2.0
    * @param gaps what it lacks, oldest first, if it holds back entries that came early
    */
   record Ack(
@@ -162,17 +160,8 @@ public sealed interface Message {
       boolean justStarted,
       boolean slow,
       boolean proposalsQueue,
-      @Nullable Archived archived,
       List<Gap> gaps)
       implements Control, Stamped {}
-
-  /**
-   * All that release 0.2.0 can say or hear of floors in an {@link Ack}.
-   *
-   * @param end a commit that the archive holds, or 0.0
-   * @param checked whether the follower has reached the archive, or has none
-   */
-  record Archived(TxId end, boolean checked) {}
 
   /** The sequence numbers above {@code after}, through {@code through}. */
   record Gap(long after, long through) {}

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the sender of a message knows to have been Committed.
  *
- * @param epoch that of its log's last entry; null if its log is empty, or it runs release 0.2.0
+ * @param epoch that of its log's last entry; null if its log is empty
  * @param head the last commit on its own disk
  * @param floors the proved commits that its committed log does not contain
  * @param refuting the heads of those floors that its log has something else in place of

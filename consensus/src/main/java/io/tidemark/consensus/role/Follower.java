@@ -3,13 +3,11 @@ package io.tidemark.consensus.role;
 import static io.tidemark.consensus.host.Timing.NEVER;
 
 import io.tidemark.api.Check;
-import io.tidemark.api.TxId;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.contact.Health;
 import io.tidemark.consensus.contact.LagTimer;
 import io.tidemark.consensus.contact.Roster;
-import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.HashCheck;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.consensus.host.ConsensusSettings;
@@ -17,13 +15,11 @@ import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Append;
-import io.tidemark.consensus.message.Message.Archived;
 import io.tidemark.consensus.message.Message.Gap;
 import io.tidemark.consensus.message.Message.GapRequest;
 import io.tidemark.consensus.message.Message.Grant;
 import io.tidemark.consensus.message.Message.Heartbeat;
 import io.tidemark.consensus.message.Message.Origin;
-import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.consensus.replication.CheckpointNeed;
 import io.tidemark.consensus.replication.EarlyEntries;
 import io.tidemark.consensus.replication.PeerRepair;
@@ -170,11 +166,7 @@ public final class Follower implements RaftRole {
   /** A leader has every commit, unless a recovery gave it up or the history has forked. */
   private void onConflict(Heartbeat heartbeat, long now) {
     Epoch theirs = heartbeat.proofs().epoch();
-    // Release 0.2.0 names no epoch, but every recovery makes the term jump.
-    givenUp =
-        theirs == null
-            ? heartbeat.term() - log.committed().term() >= RecoveryOrder.TERM_JUMP
-            : theirs.firstTerm() > log.terms().breakTerm();
+    givenUp = theirs != null && theirs.firstTerm() > log.terms().breakTerm();
     Head own = log.headAt(log.committed().seqno());
     if (givenUp) {
       state.withdraw();
@@ -281,20 +273,7 @@ public final class Follower implements RaftRole {
             state.justStarted(now),
             health.isOftenSlow(),
             health.proposalsQueue(),
-            log.keepsHeads() ? null : archived(),
             gaps));
-  }
-
-  private Archived archived() {
-    ArchiveEvidence archive = state.floors().archive();
-    return new Archived(
-        archive.heads().stream()
-            .filter(head -> head.epoch().history().equals(log.history()))
-            .map(Head::id)
-            .max(TxId::compareTo)
-            .orElse(TxId.ZERO),
-        archive.state() == ArchiveEvidence.State.NONE
-            || archive.state() == ArchiveEvidence.State.REACHED);
   }
 
   @Override

@@ -1,13 +1,10 @@
 package io.tidemark.consensus.role;
 
 import io.tidemark.api.TxId;
-import io.tidemark.api.history.Epoch;
-import io.tidemark.api.history.Head;
 import io.tidemark.consensus.contact.Health;
 import io.tidemark.consensus.contact.LagTimer;
 import io.tidemark.consensus.contact.Roster;
 import io.tidemark.consensus.election.LeaderTransfer;
-import io.tidemark.consensus.history.HashCheck;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Founding;
 import io.tidemark.consensus.host.Host;
@@ -16,7 +13,6 @@ import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.consensus.membership.Reconfiguration;
 import io.tidemark.consensus.message.Message.Ack;
-import io.tidemark.consensus.message.Message.Archived;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.rejoin.Boots;
 import io.tidemark.consensus.replication.DiskReads;
@@ -26,7 +22,6 @@ import io.tidemark.consensus.replication.Progress;
 import io.tidemark.consensus.replication.Replicator;
 import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
-import io.tidemark.log.Floor;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
@@ -103,10 +98,7 @@ public final class Leader implements RaftRole {
       return;
     }
     // A cluster that has gone back may elect a leader of this term again. Its hash must differ.
-    byte[] nonce =
-        log.membership().protocol() < Membership.HEADS_PROTOCOL
-            ? new byte[0]
-            : ByteBuffer.allocate(Long.BYTES).putLong(state.origin().boot() ^ now).array();
+    byte[] nonce = ByteBuffer.allocate(Long.BYTES).putLong(state.origin().boot() ^ now).array();
     boolean recovered = state.isBreakDue();
     if (recovered) {
       var known =
@@ -135,21 +127,7 @@ public final class Leader implements RaftRole {
       }
       if (ack.aligned()) {
         replicator.onAck(follower, ack, now);
-        hearArchived(ack, now);
       }
-    }
-  }
-
-  /** A follower of release 0.2.0 has no other way to pass on what the archive holds. */
-  private void hearArchived(Ack ack, long now) {
-    Archived archived = ack.archived();
-    Epoch epoch = log.epoch();
-    if (archived != null && epoch != null && !log.contains(archived.end())) {
-      var head = new Head(epoch, archived.end(), 0);
-      // A successor's commit may be of a later epoch, which a head must not be wrong about.
-      Floor floor =
-          head.id().term() > term ? Floor.atLeast(head.id()) : Floor.of(head, Floor.ARCHIVE, "");
-      state.floors().add(floor, HashCheck.UNKNOWN, now);
     }
   }
 
@@ -238,8 +216,11 @@ public final class Leader implements RaftRole {
     return health.isStarved(now) && log.committed().seqno() >= firstSeqno && takesEntries(now);
   }
 
+  /** In the log of an old release, the entry that shuts that release out precedes any new data. */
   private boolean takesEntries(long now) {
-    return !transfer.pausesWrites(now) && !isBacklogged(now);
+    return log.membership().protocol() >= settings.oldestProtocol()
+        && !transfer.pausesWrites(now)
+        && !isBacklogged(now);
   }
 
   /** More entries would only wait longer, and a successor would have to work them all off. */

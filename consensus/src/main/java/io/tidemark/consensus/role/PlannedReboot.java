@@ -36,7 +36,6 @@ public final class PlannedReboot {
             .map(Contact::node)
             .toList();
     if (state.confirmed()
-        && members.protocol() >= Membership.HEADS_PROTOCOL
         && members.isVoter(state.origin().node())
         && log.members().changedAt() <= log.committed().seqno()
         && keepers.size() + 1 == members.quorum()

@@ -26,7 +26,6 @@ import io.tidemark.consensus.state.Floors;
 import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
 import io.tidemark.log.Floor;
-import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import java.time.Instant;
 import java.util.List;
@@ -134,10 +133,7 @@ public final class RollCall implements RaftRole {
     if (!state.isRecovering() && awaitsArchive()) {
       copy = null; // Its term has yet to jump.
     }
-    // An earlier release would take the new number for a new start, and call its recovery off.
-    if (!state.isRecovering()
-        && copy == null
-        && answers.values().stream().allMatch(r -> r.protocol() >= Membership.OLDEST_PROTOCOL)) {
+    if (!state.isRecovering() && copy == null) {
       state.renumberBoot(date);
       previousPass = null;
       passBeganAt = now;

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,7 +173,7 @@ public final class Floors {
     // One write at a time, so that a stalled disk queues nothing.
     if ((tidy || saveNow) && disk.vote().floors().equals(disk.durableVote().floors())) {
       saveNow = false;
-      disk.saveVote(disk.vote().withFloors(toSave()));
+      disk.saveVote(disk.vote().withFloors(select(kept -> kept.saved)));
     }
   }
 
@@ -182,27 +181,6 @@ public final class Floors {
   public void saveSoon() {
     all.forEach(kept -> kept.saved = true);
     saveNow = true;
-  }
-
-  /**
-   * Until the cluster keeps heads, only what release 0.2.0 can read: one ID. A head that a client
-   * has shown proves that it does. An empty log cannot tell, and one ID would lose the head's
-   * history.
-   */
-  private List<Floor> toSave() {
-    Stream<Kept> due = all.stream().filter(kept -> kept.saved);
-    if (log.keepsHeads()
-        || log.history() == null
-        || all.stream().anyMatch(kept -> !kept.floor.serial().isEmpty())) {
-      return due.map(kept -> kept.floor).toList();
-    }
-    return due
-        .filter(this::binds)
-        .map(kept -> kept.floor.id())
-        .max(TxId::compareTo)
-        .map(Floor::atLeast)
-        .stream()
-        .toList();
   }
 
   /** Judges the floors again, if they or the log have changed. */

@@ -16,7 +16,6 @@ import io.tidemark.consensus.rejoin.Roll;
 import io.tidemark.log.CleanStop;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
-import io.tidemark.log.Membership;
 import io.tidemark.log.NodeId;
 import io.tidemark.log.Vote;
 import io.tidemark.log.WitnessState;
@@ -32,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * boot, whether that is confirmed, and until when it must not vote.
  */
 public final class HardState {
+  private static final int FIRST_PROTOCOL_WITH_DATED_TERMS = 9;
+
   private final ConsensusSettings settings;
   private final Log disk;
   private final Host host;
@@ -302,13 +303,14 @@ public final class HardState {
 
   /**
    * Moves past all terms that the cluster can have used before this date, so that members on old
-   * images issue no ID again. Release 0.3.0 would take such a jump for a recovery's.
+   * images issue no ID again. In an older log, {@link #isBreakDue} would take the jump for a
+   * recovery's.
    *
    * <p>The seconds since 1970 stay far below the term of any recovery or restore. Terms that went
    * on with the date after one of those would in time pass the next, which must stay above them.
    */
   public void passTermsBefore(Instant date) {
-    if (log.committedProtocol() >= Membership.OLDEST_PROTOCOL) {
+    if (log.committedProtocol() >= FIRST_PROTOCOL_WITH_DATED_TERMS) {
       enter(date.getEpochSecond() - 1);
     }
   }
@@ -325,7 +327,7 @@ public final class HardState {
     if (recoveryTerm <= log.committed().term()) {
       recoveryTerm = 0;
     }
-    if (recoveryTerm != disk.vote().recoveryTerm() && (recoveryTerm == 0 || !mayRunOldRelease())) {
+    if (recoveryTerm != disk.vote().recoveryTerm()) {
       disk.saveVote(disk.vote().withRecoveryTerm(recoveryTerm));
     }
   }
@@ -335,12 +337,12 @@ public final class HardState {
     long last = log.last().term();
     return floors.breakTerm() > last
         || (recoveryTerm > last && recoveryTerm <= term())
-        || (mayRunOldRelease() && term() - last >= RecoveryOrder.TERM_JUMP);
+        || (mayHaveAnOldVote() && term() - last >= RecoveryOrder.TERM_JUMP);
   }
 
-  /** Release 0.3.0 tells of a recovery only by the size of its jump. */
-  private boolean mayRunOldRelease() {
-    return log.membership().protocol() < Membership.OLDEST_PROTOCOL;
+  /** A vote that was stored before protocol 9 shows a recovery only by the size of its jump. */
+  private boolean mayHaveAnOldVote() {
+    return log.membership().protocol() < FIRST_PROTOCOL_WITH_DATED_TERMS;
   }
 
   /** Gives this term's vote to a node, unless another has it, even one of the same name. */

@@ -31,11 +31,12 @@ public final class ReplicatedLog {
   private final int messageBytes;
   private final Host host;
   private final Membership founders;
+  private final int oldestProtocol;
   private final String cluster;
   private final @Nullable Founding founding;
   private TxId committed;
   private long provedSeqno;
-  private boolean keepsHeads;
+  private boolean hasLeftOldReleases;
   private @Nullable Head latestHead;
   private TxId incarnation;
 
@@ -48,6 +49,7 @@ public final class ReplicatedLog {
     this.log = log;
     messageBytes = settings.messageBytes();
     founders = settings.founders();
+    oldestProtocol = settings.oldestProtocol();
     cluster = settings.cluster();
     founding = settings.founding();
     incarnation = log.terms().incarnation();
@@ -81,13 +83,13 @@ public final class ReplicatedLog {
     return log.terms();
   }
 
-  /** Whether the cluster has moved to the protocol with heads, so that they may be stored. */
-  public boolean keepsHeads() {
-    keepsHeads =
-        keepsHeads
-            || (membership().protocol() >= Membership.HEADS_PROTOCOL
-                && committedProtocol() >= Membership.HEADS_PROTOCOL);
-    return keepsHeads;
+  /**
+   * Whether a Committed list of members shuts out every release that is too old to share a cluster
+   * with this one. Until then this member neither serves nor signs.
+   */
+  public boolean hasLeftOldReleases() {
+    hasLeftOldReleases = hasLeftOldReleases || committedProtocol() >= oldestProtocol;
+    return hasLeftOldReleases;
   }
 
   /** The head at the end of a committed entry, or null if that has left memory. */

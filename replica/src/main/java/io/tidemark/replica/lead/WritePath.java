@@ -9,7 +9,6 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
-import io.tidemark.log.Membership;
 import io.tidemark.replica.host.Environment;
 import io.tidemark.replica.host.RepairObstacle;
 import io.tidemark.replica.lead.ProposalDeduplicator.Answers;
@@ -334,11 +333,6 @@ public final class WritePath {
           new LogEntry(
               number, batch.firstSeqno(), batch.count(), LogEntry.Kind.DATA, batch.payload()));
       proposedBytes += batch.payload().length;
-    }
-
-    @Override
-    public boolean keepsDatesInOrder() {
-      return consensus.protocol() >= Membership.HEADS_PROTOCOL;
     }
 
     @Override

@@ -9,19 +9,11 @@ import io.tidemark.wire.v1.Peer;
  * waiting when it was sent.
  */
 public sealed interface ReadIndex {
-  /** What the asker wants the leader to hold. The answer repeats it. */
-  enum Proof {
-    /** Its lease, which releases up to 0.3.0 ask for. They get the stronger proof all the same. */
-    LEASE,
-    /** A majority's replies to a round sent after the question came. This relies on no clock. */
-    MAJORITY
-  }
-
   /** Numbers start at random with each boot, so that an old answer fits no new question. */
-  record Ask(Proof proof, long number) implements ReadIndex {}
+  record Ask(long number) implements ReadIndex {}
 
   /** At some moment after the question was sent, the leader of {@code term} stood here. */
-  record Vouch(Proof proof, long number, long term, long committedSeqno, long appliedSeqno)
+  record Vouch(long number, long term, long committedSeqno, long appliedSeqno)
       implements ReadIndex {
     /** The watermark. A leader vouches only once it has committed an entry of its own term. */
     public TxId committed() {
@@ -29,13 +21,10 @@ public sealed interface ReadIndex {
     }
   }
 
-  Proof proof();
-
   long number();
 
   default Peer.ReadIndex encode() {
-    var out =
-        Peer.ReadIndex.newBuilder().setMajority(proof() == Proof.MAJORITY).setNumber(number());
+    var out = Peer.ReadIndex.newBuilder().setNumber(number());
     if (this instanceof Vouch vouch) {
       out.setTerm(vouch.term())
           .setCommittedSeqno(vouch.committedSeqno())
@@ -45,10 +34,8 @@ public sealed interface ReadIndex {
   }
 
   static ReadIndex decode(Peer.ReadIndex in) {
-    Proof proof = in.getMajority() ? Proof.MAJORITY : Proof.LEASE;
     return in.getTerm() == 0
-        ? new Ask(proof, in.getNumber())
-        : new Vouch(
-            proof, in.getNumber(), in.getTerm(), in.getCommittedSeqno(), in.getAppliedSeqno());
+        ? new Ask(in.getNumber())
+        : new Vouch(in.getNumber(), in.getTerm(), in.getCommittedSeqno(), in.getAppliedSeqno());
   }
 }

@@ -2,7 +2,6 @@ package io.tidemark.replica.read;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.message.ReadIndex;
-import io.tidemark.replica.message.ReadIndex.Proof;
 import io.tidemark.replica.message.ReadIndex.Vouch;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -64,7 +63,7 @@ public final class ReadIndexClient {
     }
     askedNanos = nowNanos;
     if (leader != null) {
-      send.accept(leader, new ReadIndex.Ask(Proof.MAJORITY, number));
+      send.accept(leader, new ReadIndex.Ask(number));
     }
   }
 

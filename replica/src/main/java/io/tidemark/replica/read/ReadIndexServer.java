@@ -64,7 +64,6 @@ public final class ReadIndexServer {
     send.accept(
         asked.from(),
         new ReadIndex.Vouch(
-            asked.ask().proof(),
             asked.ask().number(),
             replicaStatus.term(),
             replicaStatus.committed().seqno(),

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.BiPredicate;
 
 /**
  * What one node says of each application in its status.
@@ -34,21 +33,14 @@ public record ApplicationStatuses(
     return deployments.getOrDefault(application, Deployment.NEW);
   }
 
-  /**
-   * One status for each application that is deployed or held.
-   *
-   * @param awaitsUpgrade whether a version of an application waits for other nodes to be upgraded.
-   *     It is then not starting, or a rolling upgrade would wait in vain for this node to be ready
-   */
-  public List<ApplicationStatus> describe(
-      HeldVersions own, Census census, BiPredicate<String, String> awaitsUpgrade) {
+  /** One status for each application that is deployed or held. */
+  public List<ApplicationStatus> describe(HeldVersions own, Census census) {
     SortedSet<String> names = new TreeSet<>(deployments.keySet());
     names.addAll(own.held().keySet());
-    return names.stream().map(name -> describe(name, own, census, awaitsUpgrade)).toList();
+    return names.stream().map(name -> describe(name, own, census)).toList();
   }
 
-  private ApplicationStatus describe(
-      String name, HeldVersions own, Census census, BiPredicate<String, String> awaitsUpgrade) {
+  private ApplicationStatus describe(String name, HeldVersions own, Census census) {
     Deployment deployment = of(name);
     String listed = own.listed().getOrDefault(name, Deployment.NONE);
     ApplicationStatus.Builder status =
@@ -63,8 +55,7 @@ public record ApplicationStatuses(
                 deployment.active().equals(Deployment.NONE)
                     && !listed.equals(Deployment.NONE)
                     && listed.equals(census.unanimous(name))
-                    && deployment.refused() == null
-                    && !awaitsUpgrade.test(name, listed));
+                    && deployment.refused() == null);
     if (deployment.next() != null) {
       status.setNext(deployment.next().version());
     }

@@ -30,7 +30,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +57,7 @@ public final class Deployer {
   private static final String STORING = "storing";
 
   /** A step can only fall due when one of these changes, as every cause writes a setting. */
-  private record Basis(long term, long settingsSince, Census census, boolean isClusterUpgraded) {}
+  private record Basis(long term, long settingsSince, Census census) {}
 
   private record Heard(HeldVersions holdings, long nanos) {}
 
@@ -67,7 +66,6 @@ public final class Deployer {
   private final DeployedCatalogs catalogs;
   private final Upgrades upgrades;
   private final ReplicaService replica;
-  private final BooleanSupplier isClusterUpgraded;
   private final Runnable onStepDone;
   private final long startNanos;
   private final Map<String, Heard> heard = new ConcurrentHashMap<>();
@@ -82,14 +80,12 @@ public final class Deployer {
       Store store,
       DeployedCatalogs catalogs,
       ReplicaService replica,
-      BooleanSupplier isClusterUpgraded,
       Runnable onStepDone,
       long nowNanos) {
     this.self = self;
     this.store = store;
     this.catalogs = catalogs;
-    this.upgrades = new Upgrades(catalogs, false, isClusterUpgraded);
-    this.isClusterUpgraded = isClusterUpgraded;
+    this.upgrades = new Upgrades(catalogs, false);
     this.replica = replica;
     this.onStepDone = onStepDone;
     this.startNanos = nowNanos;
@@ -113,8 +109,7 @@ public final class Deployer {
   /** What this node says of each application. It never waits for the disk. */
   public List<ApplicationStatus> describe(
       ApplicationStatuses known, List<String> voters, long nowNanos) {
-    return known.describe(
-        catalogs.library().holdings(), census(voters, nowNanos), upgrades::awaitsClustersUpgrade);
+    return known.describe(catalogs.library().holdings(), census(voters, nowNanos));
   }
 
   /** Call it from one thread, which may wait for the disk. */
@@ -150,14 +145,7 @@ public final class Deployer {
       if (stores != null || running.contains(STORING)) {
         return;
       }
-      due =
-          dueSteps(
-              head,
-              new Basis(
-                  replicaStatus.term(),
-                  head.settingsSince(),
-                  census,
-                  isClusterUpgraded.getAsBoolean()));
+      due = dueSteps(head, new Basis(replicaStatus.term(), head.settingsSince(), census));
     }
     due.stream().filter(step -> !running.contains(step.name())).forEach(this::take);
     if (due.isEmpty() && running.isEmpty() && nowNanos - nextIndexCheckNanos >= 0) {

@@ -28,15 +28,10 @@ final class ArchiveAccess {
    *
    * @param firstTerm the term of the last restore's mark, or 0
    * @param isFromEarlierRelease whether 0.1.0 or 0.2.0 began the history, and so made no identity
-   * @param isPastMark whether all nodes have left those releases for good
    * @param hasArchived whether this disk has ever written to an archive
    */
   record Self(
-      HistoryId history,
-      long firstTerm,
-      boolean isFromEarlierRelease,
-      boolean isPastMark,
-      boolean hasArchived) {}
+      HistoryId history, long firstTerm, boolean isFromEarlierRelease, boolean hasArchived) {}
 
   private static final Decision WRITES = new Decision(Use.WRITES, "");
 
@@ -91,7 +86,7 @@ final class ArchiveAccess {
     for (ArchiveIdentity.Entry record : identity.unproved()) {
       record.proveIn(archive);
     }
-    if (!isOwner && (self.isPastMark() || !adopts)) {
+    if (!isOwner) {
       succession.register(self.history());
     }
     permit.spend();

@@ -9,7 +9,6 @@ import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
-import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.replica.status.ReplicaStatus;
@@ -53,9 +52,6 @@ public final class ArchiveCycle {
   private OptionalLong firstLookNanos = OptionalLong.empty();
   private volatile long revocationsSeqno;
   private volatile Writer writer;
-
-  /** Whether all nodes are known to have left release 0.3.0 for good. */
-  private volatile boolean isUpgraded;
 
   /**
    * Goes on from what an earlier start has left in the notes.
@@ -118,9 +114,6 @@ public final class ArchiveCycle {
       Stop stop = replicaStatus.stop();
       if (stop != null && watch.allows(Use.WRITES)) {
         Succession.of(archive).noteFork(stop.forkedTerm());
-      }
-      if (terms.recoveryTerm() > 0 && !isUpgraded && !learnProtocol(replicaStatus.committed())) {
-        return STARTING_PAUSE;
       }
       if (watch.allows(Use.WRITES) && replicaStatus.serving() && followRecovery(replicaStatus)) {
         return Duration.ZERO;
@@ -212,23 +205,7 @@ public final class ArchiveCycle {
     long recorded = watch.epochs().partBefore(archive.incarnation(), committed, Long.MAX_VALUE);
     // Release 0.3.0 went on in the same part after a recovery that gave up nothing archived.
     boolean hasGoneOn = watch.end().filter(end -> end.id().term() >= term).isPresent();
-    // Its nodes still do, so they must have left, or be stuck at what the recovery gave up.
-    boolean mayLeave = !hasGoneOn && (isUpgraded || aheadBy().isPresent());
-    return term > committed.incarnation().term() && mayLeave ? term : recorded;
-  }
-
-  /** Reads the protocol that is Committed. False if this node's disk has yet to get there. */
-  private boolean learnProtocol(TxId committed) {
-    if (!committed.equals(log.base())
-        && (committed.seqno() <= log.base().seqno()
-            || log.read(committed.seqno() - 1, 0).stream()
-                .noneMatch(entry -> entry.lastId().equals(committed)))) {
-      return false;
-    }
-    isUpgraded =
-        log.positionAt(committed.seqno()).members().latest().stream()
-            .allMatch(members -> members.protocol() >= Membership.OLDEST_PROTOCOL);
-    return true;
+    return term > committed.incarnation().term() && !hasGoneOn ? term : recorded;
   }
 
   private boolean isInItsPart() {
@@ -297,7 +274,7 @@ public final class ArchiveCycle {
   }
 
   /** Whether 0.1.0 or 0.2.0 began the history. */
-  boolean isFromEarlierRelease(ReplicaStatus replicaStatus) {
+  private boolean isFromEarlierRelease(ReplicaStatus replicaStatus) {
     Ancestry ancestry = replicaStatus.ancestry();
     return ancestry != null
         && ancestry
@@ -310,7 +287,6 @@ public final class ArchiveCycle {
         ancestry.id(),
         replicaStatus.terms().incarnation().term(),
         isFromEarlierRelease(replicaStatus),
-        replicaStatus.head() != null,
         writer.bookmark.exists());
   }
 

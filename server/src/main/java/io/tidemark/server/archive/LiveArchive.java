@@ -644,12 +644,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   }
 
   @Override
-  public boolean knowTokens() {
-    ReplicaStatus replicaStatus = replicaStatus();
-    return replicaStatus.head() != null || !cycle.isFromEarlierRelease(replicaStatus);
-  }
-
-  @Override
   public CompletableFuture<Boolean> ask(String voter, UUID token) {
     byte[] text = Bytes.utf8(token.toString()).array();
     return tokens.call(voter, text, TOKEN_WAIT).thenApply(reply -> reply.length > 0);

@@ -19,9 +19,6 @@ public record SharedPlace(Archive archive, String node, Voters voters) {
     /** None if they are not known at the moment. */
     List<String> names();
 
-    /** False while some may run release 0.2.0, which does not know the question. */
-    boolean knowTokens();
-
     /** Has a voter call {@link SharedPlace#finds} on its own archive. It ends within seconds. */
     CompletableFuture<Boolean> ask(String voter, UUID token);
 
@@ -29,19 +26,11 @@ public record SharedPlace(Archive archive, String node, Voters voters) {
     default void requireApart(boolean isLone) throws IOException {}
   }
 
-  /**
-   * Whether {@link #require} proves anything. Until it does, only what every node has checked for
-   * itself may count, which is the ordinary log.
-   */
-  boolean canBeProved() {
-    return voters.knowTokens() || voters.names().equals(List.of(node));
-  }
-
   /** Throws unless a majority of the voters reach this place now. */
   public void require() throws IOException {
     List<String> names = voters.names();
     voters.requireApart(names.equals(List.of(node)));
-    if (!voters.knowTokens() || names.equals(List.of(node))) {
+    if (names.equals(List.of(node))) {
       return;
     }
     var token = UUID.randomUUID();

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 record StateCopy(TxId position, String node, long millis, List<File> files, List<Named> record) {
   private static final int FORMAT = 2;
 
-  /** That of release 0.2.0, which is still written for a copy that names no file of the record. */
+  /** That of a copy which names no file of the record, as releases up to 0.4.0 wrote it. */
   private static final int FORMAT_WITHOUT_RECORD = 1;
 
   static final int PIECE_BYTES = 8 << 20;
@@ -180,10 +180,7 @@ record StateCopy(TxId position, String node, long millis, List<File> files, List
   void put(Archive archive) throws IOException {
     String name =
         String.format(Locale.ROOT, "%018d-%d-%s", position.seqno(), position.term(), node);
-    var stored =
-        record.isEmpty()
-            ? new Stored(FORMAT_WITHOUT_RECORD, position, node, millis, files, null)
-            : new Stored(FORMAT, position, node, millis, files, record);
+    var stored = new Stored(FORMAT, position, node, millis, files, record);
     archive.put(archive.folder("state") + name, Json.write(stored).array());
   }
 

@@ -196,7 +196,7 @@ final class UnbrokenLog {
       long next = readAfter(terms, reached);
       next = next > reached ? next : retention.unwantedRowsThrough(terms);
       if (next <= reached) {
-        if (!shared.canBeProved() || !fill(terms, reached, limit)) {
+        if (!fill(terms, reached, limit)) {
           break;
         }
         next = readAfter(terms, reached);

@@ -106,10 +106,7 @@ final class Assembly implements AutoCloseable {
   private volatile Membership members;
   private boolean exiting;
 
-  /** Whether the cluster has committed the protocol of 0.3.0, so that its formats may begin. */
-  private volatile boolean isClusterUpgraded;
-
-  /** The same for this release. */
+  /** The core's {@code isOnlyRelease}, for other threads. */
   private volatile boolean isOnlyRelease;
 
   /** Takes over {@code storage}. If a part fails to start, those before it are stopped. */
@@ -169,7 +166,7 @@ final class Assembly implements AutoCloseable {
               .withClocks(clock, RunClock.of(running::nowNanos, running::roughNanos))
               .withWallClockDoubt(clock::doubt)
               .withUndatedIdsRefusedTo(undatedIds::refuses)
-              .withClusterUpgraded(() -> isClusterUpgraded, () -> isOnlyRelease)
+              .withOnlyRelease(() -> isOnlyRelease)
               .withRecordIndexes(indexing.indexes()::viewOf);
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       var signer =
@@ -237,7 +234,6 @@ final class Assembly implements AutoCloseable {
                   () -> this.config.memberNames(),
                   catalog,
                   new JarExchange(applications, BootClock::nowNanos),
-                  () -> isClusterUpgraded,
                   quarantine,
                   store,
                   replica,
@@ -440,9 +436,6 @@ final class Assembly implements AutoCloseable {
 
   private void noteMembership(Replica replica) {
     members = replica.membership();
-    if (!isClusterUpgraded && replica.consensus().protocol() >= Membership.HEADS_PROTOCOL) {
-      isClusterUpgraded = true;
-    }
     if (!isOnlyRelease && replica.consensus().isOnlyRelease()) {
       isOnlyRelease = true;
     }

@@ -22,7 +22,6 @@ import io.tidemark.store.txn.Operation;
 import io.tidemark.wire.v1.ApplicationStatus;
 import io.tidemark.wire.v1.Peer;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,6 @@ final class Deploying implements AutoCloseable {
   private final Supplier<List<String>> members;
   private final DeployedCatalogs catalogs;
   private final JarExchange jars;
-  private final BooleanSupplier isClusterUpgraded;
   private final CallQuarantine quarantine;
   private final Store store;
   private final DutyLoop loop;
@@ -56,7 +54,6 @@ final class Deploying implements AutoCloseable {
       Supplier<List<String>> members,
       DeployedCatalogs catalogs,
       JarExchange jars,
-      BooleanSupplier isClusterUpgraded,
       CallQuarantine quarantine,
       Store store,
       ReplicaService replica,
@@ -68,13 +65,10 @@ final class Deploying implements AutoCloseable {
     this.replica = replica;
     this.catalogs = catalogs;
     this.jars = jars;
-    this.isClusterUpgraded = isClusterUpgraded;
     this.quarantine = quarantine;
     this.store = store;
     loop = new DutyLoop("deployer", this::check, onFailure);
-    deployer =
-        new Deployer(
-            self, store, catalogs, replica, isClusterUpgraded, loop::wake, BootClock.nowNanos());
+    deployer = new Deployer(self, store, catalogs, replica, loop::wake, BootClock.nowNanos());
     lane = peers.open(Topic.APPLICATIONS, Peer.Applications.parser(), this::hear);
     loop.start();
   }
@@ -139,9 +133,7 @@ final class Deploying implements AutoCloseable {
   }
 
   private @Nullable Operation nextJarStep(Snapshot head) {
-    return isClusterUpgraded.getAsBoolean()
-        ? jars.nextStep(head, catalogs.deployments(head).values())
-        : null;
+    return jars.nextStep(head, catalogs.deployments(head).values());
   }
 
   private static void log(String name, Deployment before, Deployment after) {

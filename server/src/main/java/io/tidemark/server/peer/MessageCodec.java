@@ -3,12 +3,10 @@ package io.tidemark.server.peer;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.TxId;
-import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Anchor;
 import io.tidemark.consensus.message.Message.Append;
-import io.tidemark.consensus.message.Message.Archived;
 import io.tidemark.consensus.message.Message.CopyReply;
 import io.tidemark.consensus.message.Message.CopyRequest;
 import io.tidemark.consensus.message.Message.DiskState;
@@ -139,7 +137,7 @@ public final class MessageCodec {
             natural(m.getTerm()),
             Poll.valueOf(m.getPoll().name()),
             decode(m.getLast()),
-            m.hasStamp() ? m.getStamp() : Timing.NEVER,
+            m.getStamp(),
             sightings,
             proofs);
       }
@@ -150,7 +148,7 @@ public final class MessageCodec {
             m.getToBoot(),
             natural(m.getTerm()),
             Poll.valueOf(m.getPoll().name()),
-            m.hasStamp() ? m.getStamp() : Timing.NEVER,
+            m.getStamp(),
             m.getCold(),
             Instant.ofEpochMilli(m.getDateMs()),
             sightings,
@@ -246,12 +244,6 @@ public final class MessageCodec {
             .setJustStarted(m.justStarted())
             .setSlow(m.slow())
             .setProposalsQueue(m.proposalsQueue());
-    Archived archived = m.archived();
-    if (archived != null) {
-      out.setArchiveEnd(encode(archived.end()))
-          .setArchiveState(
-              archived.checked() ? Peer.ArchiveState.CHECKED : Peer.ArchiveState.UNCHECKED);
-    }
     return m.gaps().isEmpty() ? out : out.addAllGaps(encodeGaps(m.gaps()));
   }
 
@@ -282,10 +274,6 @@ public final class MessageCodec {
         m.getJustStarted(),
         m.getSlow(),
         m.getProposalsQueue(),
-        m.hasArchiveEnd()
-            ? new Archived(
-                decode(m.getArchiveEnd()), m.getArchiveState() == Peer.ArchiveState.CHECKED)
-            : null,
         m.getGapsCount() == 0 ? List.of() : decodeGaps(m.getGapsList()));
   }
 
@@ -297,7 +285,6 @@ public final class MessageCodec {
         .setDateMs(m.date().toEpochMilli())
         .setTerm(m.term())
         .setLast(encode(m.last()))
-        .setKnownCommit(encode(ProofsCodec.highestIn(m.proofs())))
         .setDurable(m.durable())
         .setConfirmed(m.confirmed())
         .setDisk(Peer.Report.DiskState.valueOf(m.disk().name()))

@@ -4,7 +4,6 @@ import static io.tidemark.server.peer.MessageCodec.natural;
 import static io.tidemark.server.peer.MessageCodec.require;
 
 import com.google.protobuf.ByteString;
-import io.tidemark.api.TxId;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
@@ -13,11 +12,8 @@ import io.tidemark.log.Floor;
 import io.tidemark.wire.v1.Peer;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
-/**
- * The part of {@link MessageCodec} that carries heads and floors, to and from release 0.2.0 too.
- */
+/** The part of {@link MessageCodec} that carries heads and floors. */
 final class ProofsCodec {
   private ProofsCodec() {}
 
@@ -31,11 +27,9 @@ final class ProofsCodec {
     return out;
   }
 
-  /** The proofs in a message. Release 0.2.0 sends one ID, and only in a report. */
   static Proofs decode(Peer.Consensus message) {
     if (!message.getFrom().hasProofs()) {
-      TxId known = MessageCodec.decode(message.getReport().getKnownCommit());
-      return known.equals(TxId.ZERO) ? Proofs.NONE : Proofs.of(List.of(Floor.atLeast(known)));
+      return Proofs.NONE;
     }
     Peer.Proofs in = message.getFrom().getProofs();
     require(
@@ -49,15 +43,6 @@ final class ProofsCodec {
         in.getRefutingList().stream().map(ProofsCodec::decode).toList(),
         in.hasRecovering() ? decode(in.getRecovering()) : null,
         List.copyOf(in.getRevokedList()));
-  }
-
-  /** All that release 0.2.0 can be told: a log that ends before this ID lacks a commit. */
-  static TxId highestIn(Proofs proofs) {
-    return Stream.concat(
-            Stream.ofNullable(proofs.head()).map(Head::id),
-            proofs.floors().stream().filter(floor -> floor.isOf(proofs.history())).map(Floor::id))
-        .max(TxId::compareTo)
-        .orElse(TxId.ZERO);
   }
 
   private static Peer.Proofs.Floor.Builder encode(Floor floor) {

@@ -93,7 +93,7 @@ public final class NodeRegister implements Application {
   }
 
   private @Nullable Object leadFrom(Transaction tx, OfRegion of) {
-    Activation.requireAdminAfterUpgrade(tx, "choose the leader's region");
+    Activation.requireAdmin(tx, "choose the leader's region");
     String region = of.region();
     if (region != null
         && config.get().members().stream().noneMatch(each -> each.region().equals(region))) {
@@ -104,7 +104,7 @@ public final class NodeRegister implements Application {
   }
 
   private @Nullable Object drain(Transaction tx, Draining order) {
-    Activation.requireAdminAfterUpgrade(tx, "drain a node");
+    Activation.requireAdmin(tx, "drain a node");
     String node = Objects.requireNonNullElse(order.node(), "");
     if (config.get().member(node).isEmpty()) {
       throw TidemarkException.badRequest("there is no node " + Bytes.utf8(node));
@@ -114,7 +114,7 @@ public final class NodeRegister implements Application {
   }
 
   private @Nullable Object list(Transaction tx, AddressBook.Listing change) {
-    Activation.requireAdminAfterUpgrade(tx, "change a node's address");
+    Activation.requireAdmin(tx, "change a node's address");
     put(tx, ADDRESSES, addresses(tx).with(change, incarnation));
     // A machine's successor does not inherit its drain.
     put(tx, PLACEMENT, placement(tx, incarnation).withDrained(change.name(), false));

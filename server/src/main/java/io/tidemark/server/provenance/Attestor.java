@@ -1,10 +1,10 @@
 package io.tidemark.server.provenance;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
+import io.tidemark.log.Ancestry;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.heads.HeadSigner;
 import java.security.cert.X509Certificate;
@@ -24,8 +24,8 @@ public record Attestor(
   static final String AUTHORITY_LINE = "tidemark/authority";
 
   /**
-   * False until every node is upgraded, since release 0.2.0 reads nothing that is signed. A node
-   * that has stopped has no head, but its last term's hash shows the upgrade too.
+   * False while the node's data is as release 0.2.0 left it, so that the archive's end may be
+   * unsigned. A node that has stopped has no head, but its last term's hash shows the upgrade too.
    */
   public static boolean signs(ReplicaStatus node) {
     return node.head() != null
@@ -62,7 +62,11 @@ public record Attestor(
     if (now.head() != null) {
       return now.head();
     }
+    Ancestry ancestry = now.ancestry();
+    if (ancestry == null) {
+      throw TidemarkException.unavailable("this node has no history yet; ask another");
+    }
     long seqno = now.committed().seqno();
-    return now.terms().truncateAfter(seqno).head(requireNonNull(now.ancestry()).id(), seqno, 0);
+    return now.terms().truncateAfter(seqno).head(ancestry.id(), seqno, 0);
   }
 }

@@ -7,18 +7,17 @@ import io.tidemark.store.app.HeldVersions;
 import io.tidemark.wire.v1.ApplicationStatus;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationStatusesTest {
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFirstVersionHoldsItsNodeBackUnlessItWaitsForOtherNodesToBeUpgraded(boolean waits) {
+  @Test
+  void aFirstVersionHoldsItsNodeBack() {
     var own = new HeldVersions(Map.of("loans", "1"), Map.of("loans", List.of("1")));
     var census = new Census(List.of(own), true, true);
 
-    assertThat(ApplicationStatuses.UNREAD.describe(own, census, (_, _) -> waits))
+    assertThat(ApplicationStatuses.UNREAD.describe(own, census))
         .singleElement()
-        .returns(!waits, ApplicationStatus::getStarting);
+        .returns(true, ApplicationStatus::getStarting);
   }
 }

@@ -49,8 +49,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ArchiveAccessTest {
   private static final long RESTORED_AT = 5000;
   private static final TxId CUT = new TxId(1, 1);
-  private static final Self FOUNDED = new Self(history('a'), 0, false, true, false);
-  private static final Self RESTORED = new Self(history('b'), RESTORED_AT, false, true, false);
+  private static final Self FOUNDED = new Self(history('a'), 0, false, false);
+  private static final Self RESTORED = new Self(history('b'), RESTORED_AT, false, false);
 
   private final Random random = new Random(1);
   private final FaultyStore store = new FaultyStore(random);
@@ -87,7 +87,7 @@ class ArchiveAccessTest {
   void aSecondFoundingIsRefusedAndStopsIfItHappensAnyway() throws IOException {
     found();
     var before = Map.copyOf(store.objects);
-    var again = new Self(history('0'), 0, false, true, false);
+    var again = new Self(history('0'), 0, false, false);
 
     assertThat(NewArchive.objection(archive, ArchiveIdentity.read(archive), again.history()))
         .hasValueSatisfying(text -> assertThat(text).contains(FOUNDED.history().hex()));
@@ -112,7 +112,7 @@ class ArchiveAccessTest {
     found();
     var before = Map.copyOf(store.objects);
     assertThat(use(successors, RESTORED)).isEqualTo(Use.READS);
-    var byAnEarlierRelease = new Self(history('e'), RESTORED_AT, true, true, false);
+    var byAnEarlierRelease = new Self(history('e'), RESTORED_AT, true, false);
     assertThat(use(successors, byAnEarlierRelease)).isEqualTo(Use.READS);
     assertThat(use(archive, FOUNDED)).isEqualTo(Use.WRITES);
     assertThat(store.objects).isEqualTo(before);
@@ -121,9 +121,9 @@ class ArchiveAccessTest {
 
     assertThat(use(successors, RESTORED)).isEqualTo(Use.WRITES);
     assertThat(use(archive, FOUNDED)).isEqualTo(Use.STOPS);
-    var fromACopyOfTheFolder = new Self(history('c'), RESTORED_AT + 1, false, true, false);
+    var fromACopyOfTheFolder = new Self(history('c'), RESTORED_AT + 1, false, false);
     assertThat(use(successors, fromACopyOfTheFolder)).isEqualTo(Use.READS);
-    var fromACopyOfTheDisk = new Self(history('0'), RESTORED_AT, false, true, false);
+    var fromACopyOfTheDisk = new Self(history('0'), RESTORED_AT, false, false);
     assertThat(use(successors, fromACopyOfTheDisk)).isEqualTo(Use.STOPS);
   }
 
@@ -137,7 +137,7 @@ class ArchiveAccessTest {
     assertThat(Succession.of(successors).highestTermInUse()).isEqualTo(end.term());
     Succession.of(successors).takeOver(RESTORED_AT + 1, CUT, RESTORED_AT + 1);
 
-    var redone = new Self(history('c'), RESTORED_AT + 1, false, true, false);
+    var redone = new Self(history('c'), RESTORED_AT + 1, false, false);
     assertThat(use(successors, RESTORED)).isEqualTo(Use.STOPS);
     assertThat(use(successors, redone)).isEqualTo(Use.WRITES);
     assertThatThrownBy(() -> Succession.of(successors).takeOver(RESTORED_AT + 2, CUT, 0))
@@ -214,21 +214,18 @@ class ArchiveAccessTest {
     assertThatThrownBy(() -> use(successors, RESTORED)).hasMessageContaining("is not there");
 
     found();
-    var hasArchived = new Self(RESTORED.history(), RESTORED_AT, false, true, true);
+    var hasArchived = new Self(RESTORED.history(), RESTORED_AT, false, true);
     assertThatThrownBy(() -> use(successors, hasArchived)).hasMessageContaining("is not there");
   }
 
   @Test
-  void anUpgradedClusterAdoptsItsArchiveAtTheMarkButNeverAnEmptyMount() throws IOException {
-    var beforeMark = new Self(history('d'), 0, true, false, true);
-    var afterMark = new Self(history('d'), 0, true, true, true);
-    assertThatThrownBy(() -> use(archive, afterMark)).hasMessageContaining("is not there");
+  void anUpgradedClusterAdoptsItsArchiveButNeverAnEmptyMount() throws IOException {
+    var upgraded = new Self(history('d'), 0, true, true);
+    assertThatThrownBy(() -> use(archive, upgraded)).hasMessageContaining("is not there");
     var _ = archived(cluster());
 
-    assertThat(use(archive, beforeMark)).isEqualTo(Use.WRITES);
-    assertThat(store.names("/identity/")).isEmpty();
-    assertThat(use(archive, afterMark)).isEqualTo(Use.WRITES);
-    assertThat(ArchiveIdentity.read(archive).historyOf(0)).contains(afterMark.history());
+    assertThat(use(archive, upgraded)).isEqualTo(Use.WRITES);
+    assertThat(ArchiveIdentity.read(archive).historyOf(0)).contains(upgraded.history());
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.LogPosition;
-import io.tidemark.log.Membership;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.SimulatedDisk;
@@ -175,12 +174,6 @@ final class ArchivedCluster {
     var order = new RecoveryOrder(List.of(), List.of(), List.of(), 0, wall());
     term = order.termAfter(term, terms().incarnation());
     commit(new LogEntry(term, end.seqno() + 1, 1, LogEntry.Kind.RECOVERY, new byte[0]));
-  }
-
-  void commitProtocol(int protocol) {
-    var members =
-        new Membership(Membership.founders(List.of("n0", "n1", "n2")).members(), protocol);
-    commit(new LogEntry(term, end.seqno() + 1, 1, LogEntry.Kind.MEMBERS, members.encode()));
   }
 
   /** Lets each node run for some seconds, whatever comes of it. */

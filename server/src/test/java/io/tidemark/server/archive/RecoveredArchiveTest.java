@@ -9,7 +9,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
-import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.server.transfer.Restoration.Hindsight;
@@ -191,22 +190,6 @@ class RecoveredArchiveTest {
 
     assertThat(new ArchivedLog(archive, _ -> {}).read(rehearsal.terms(), mark.seqno(), 1000))
         .isNotEmpty();
-  }
-
-  @Test
-  void whileAnEarlierReleaseMayRunOnlyGivenUpCommitsBeginAPart() throws IOException {
-    old.commitProtocol(Membership.HEADS_PROTOCOL);
-    cut = commit(old);
-    old = recovered();
-    cut = commit(old);
-    assertThat(archive.incarnations()).containsExactly(0L);
-
-    commit(old);
-    ArchivedCluster kept = recovered();
-    commit(kept);
-
-    assertThat(archive.incarnations()).containsExactly(0L, kept.term);
-    assertRestoresTheEndOf(kept);
   }
 
   @Test

@@ -44,7 +44,6 @@ class UnbrokenLogTest {
   /** The archive that each voter reaches. The leader is n0. */
   private final Map<String, Archive> voters = new TreeMap<>(Map.of("n0", archive));
 
-  private boolean isUpgraded = true;
   @TempDir Path scratch;
 
   @BeforeEach
@@ -122,16 +121,6 @@ class UnbrokenLogTest {
     UnbrokenLog unbroken = unbroken(cluster.committed, null);
     assertThatThrownBy(() -> retirable(unbroken)).hasMessageContaining("leads to a copy");
     assertThat(unbroken.reachAfter(0, last())).isZero();
-  }
-
-  @Test
-  void noHoleIsFilledWhileSomeVotersCannotBeAskedForAToken() throws IOException {
-    voters.putAll(Map.of("n1", archive, "n2", archive));
-    isUpgraded = false;
-    assertThat(retirable(unbroken(cluster.committed, null))).isEqualTo(last());
-
-    emptyTheArchive();
-    assertThat(retirable(unbroken(cluster.committed, null))).isZero();
   }
 
   @Test
@@ -307,11 +296,6 @@ class UnbrokenLogTest {
     @Override
     public List<String> names() {
       return List.copyOf(voters.keySet());
-    }
-
-    @Override
-    public boolean knowTokens() {
-      return isUpgraded;
     }
 
     @Override

@@ -84,7 +84,6 @@ class MessageCodecTest {
               true,
               true,
               true,
-              new Message.Archived(new TxId(4, 37), false),
               List.of(new Gap(40, 49), new Gap(60, 61))),
           new GapRequest(FROM, 5, List.of(new Gap(40, 49))),
           new LaterTerm(FROM, 6),
@@ -145,16 +144,6 @@ class MessageCodecTest {
     ByteString later =
         MessageCodec.encode(hello).toByteString().concat(ByteString.fromHex("f80101"));
     assertThat(decode(later.toByteArray())).isEqualTo(hello);
-  }
-
-  @Test
-  void aReportKeepsItsHighestProvedIdThroughARelease020Node() {
-    Message report = SAMPLES.stream().filter(Report.class::isInstance).findAny().orElseThrow();
-    var withoutProofs = MessageCodec.encode(report).toBuilder();
-    withoutProofs.getFromBuilder().clearProofs();
-
-    assertThat(((Report) MessageCodec.decode(withoutProofs.build())).proofs())
-        .isEqualTo(Proofs.of(List.of(Floor.atLeast(new TxId(5, 44)))));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.tidemark.server.peer.TestNetwork.await;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
@@ -262,6 +263,12 @@ class PeersTest {
     assertThat(a.connections("c", Lane.BULK)).extracting(Connection::version).containsOnly(5);
     lanes.sendBulk(Route.direct("a", "b"), append(1, 10));
     assertThat(atB.poll(30, SECONDS)).isEqualTo(append(1, 10));
+  }
+
+  @Test
+  void aNodeOfAReleaseBeforeTheLastIsToldTheWayToUpgrade() {
+    assertThatThrownBy(() -> ProtocolVersions.SPOKEN.agreeWith(new ProtocolVersions(7, 8)))
+        .hasMessageContainingAll("release 0.4.0 first", "stop all nodes");
   }
 
   @Test

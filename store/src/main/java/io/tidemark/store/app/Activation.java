@@ -94,7 +94,7 @@ public final class Activation implements Application {
   }
 
   private static @Nullable Object putPiece(Transaction tx, JarPiece given) {
-    requireAdminAfterUpgrade(tx, "supply a jar");
+    requireAdmin(tx, "supply a jar");
     if (given.piece() == null) {
       throw TidemarkException.badRequest("piece is missing");
     }
@@ -103,13 +103,13 @@ public final class Activation implements Application {
   }
 
   private static @Nullable Object putVersion(Transaction tx, StoredVersion version) {
-    requireAdminAfterUpgrade(tx, "supply a jar");
+    requireAdmin(tx, "supply a jar");
     StoredJars.putVersion((StoredTransaction) tx, version);
     return null;
   }
 
   private static @Nullable Object remove(Transaction tx, OfApplication of) {
-    requireAdminAfterUpgrade(tx, "remove an application");
+    requireAdmin(tx, "remove an application");
     String name = Objects.requireNonNullElse(of.application(), "");
     if (!Deployment.all(tx).containsKey(name)) {
       // Only now, since an application that runs can be removed whatever its name.
@@ -121,16 +121,7 @@ public final class Activation implements Application {
     return null;
   }
 
-  /** For an action whose rows a node of release 0.2.0 would ignore. */
-  public static void requireAdminAfterUpgrade(Transaction tx, String action) {
-    requireAdmin(tx, action);
-    if (!tx.isClusterUpgraded()) {
-      throw TidemarkException.badRequest(
-          "to " + action + ", finish the cluster's upgrade to release 0.3.0 first");
-    }
-  }
-
-  private static void requireAdmin(Transaction tx, String action) {
+  public static void requireAdmin(Transaction tx, String action) {
     if (tx.caller().role() != Role.ADMIN) {
       throw TidemarkException.forbidden("only an admin may " + action);
     }

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,23 +25,14 @@ public final class Upgrades {
 
   private final DeployedCatalogs catalogs;
   private final boolean adoptsPlainTables;
-  private final BooleanSupplier isClusterUpgraded;
-
-  /** Serves a store that no node of release 0.2.0 shares. */
-  public Upgrades(DeployedCatalogs catalogs, boolean adoptsPlainTables) {
-    this(catalogs, adoptsPlainTables, () -> true);
-  }
 
   /**
    * Serves one store.
    *
    * @param adoptsPlainTables whether a version may declare a plain table that has rows. In a
    *     cluster any member could have planted them
-   * @param isClusterUpgraded whether no node can run release 0.2.0 any more
    */
-  public Upgrades(
-      DeployedCatalogs catalogs, boolean adoptsPlainTables, BooleanSupplier isClusterUpgraded) {
-    this.isClusterUpgraded = isClusterUpgraded;
+  public Upgrades(DeployedCatalogs catalogs, boolean adoptsPlainTables) {
     this.catalogs = catalogs;
     this.adoptsPlainTables = adoptsPlainTables;
   }
@@ -104,12 +94,7 @@ public final class Upgrades {
       Deployment now = all.getOrDefault(name, Deployment.NEW);
       String listed = census.unanimous(name);
       // A first version does not wait for a voter that is down, as there is no other to run.
-      // One that was built in waits until no node can go back to 0.2.0, which would go on writing
-      // its old indexes.
-      boolean counts =
-          (census.isComplete()
-                  || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed)))
-              && !awaitsClustersUpgrade(name, listed);
+      boolean counts = census.isComplete() || (census.isSettled() && !all.containsKey(name));
       if (listed != null && counts && !listed.equals(now.agreed())) {
         if (keepsOperatorsChoice(name, now, listed, state)) {
           return tx -> now.withAgreed(listed).store(name, tx);
@@ -169,7 +154,6 @@ public final class Upgrades {
         && code.hasIndexes()
         && now.next() == null
         && (now.refused() == null || !now.refused().version().equals(now.active()))
-        && isClusterUpgraded.getAsBoolean()
         && !Tenures.isChecked(application, now.active(), state);
   }
 
@@ -198,17 +182,6 @@ public final class Upgrades {
     return deployment.versionsInUse().stream()
         .map(version -> StoredJars.find(state, version))
         .anyMatch(stored -> stored != null && stored.deployed());
-  }
-
-  /** Whether a listed version cannot become active while a node may still go back to 0.2.0. */
-  public boolean awaitsClustersUpgrade(String application, @Nullable String version) {
-    return !isClusterUpgraded.getAsBoolean() && wasBuiltIn(application, version);
-  }
-
-  private boolean wasBuiltIn(String application, @Nullable String version) {
-    ApplicationVersion code =
-        version == null ? null : catalogs.library().find(application, version);
-    return code != null && code.wasBuiltIn();
   }
 
   private UpgradeStep upgrade(String name, Deployment now, StoredTransaction tx) {

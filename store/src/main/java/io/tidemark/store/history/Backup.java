@@ -47,32 +47,24 @@ public final class Backup implements AutoCloseable {
   private long count;
   private boolean begun;
   private boolean ended;
-  private boolean endless;
 
-  private Backup(View view, Bytes after, byte[] header, @Nullable Function<String, Bytes> signer) {
-    this.rows = new Rows(view, after, /* withFrozen= */ true, Long.MAX_VALUE);
+  private Backup(View view, byte[] header, @Nullable Function<String, Bytes> signer) {
+    this.rows = new Rows(view, Bytes.EMPTY, /* withFrozen= */ true, Long.MAX_VALUE);
     this.version = view.position();
     this.header = header;
     this.signer = signer;
   }
 
   /**
-   * A whole backup with no signature, which release 0.2.0 can read. The caller closes the view
+   * A whole backup with no signature, for a store that has no certificate. The caller closes the view
    * afterwards.
    *
    * @param terms the log's term history through the view's version, which the store cannot read
    */
   public static Backup of(View view, String cluster, Bytes terms) {
-    return new Backup(view, Bytes.EMPTY, header(UNSIGNED_FORMAT, view, cluster, terms), null);
+    return new Backup(view, header(UNSIGNED_FORMAT, view, cluster, terms), null);
   }
 
-  /** Only the frames of the rows after a stored key, for an unsigned {@link PartialBackup}. */
-  public static Backup rest(View view, Bytes after) {
-    var rest = new Backup(view, after, new byte[0], null);
-    rest.begun = true;
-    rest.endless = true;
-    return rest;
-  }
 
   /**
    * A signed backup. The signer vouches for every row, so it reads them all, even if it gives only
@@ -83,7 +75,7 @@ public final class Backup implements AutoCloseable {
    */
   public static Backup signed(
       View view, String cluster, Bytes terms, Bytes after, Function<String, Bytes> signer) {
-    var backup = new Backup(view, Bytes.EMPTY, header(FORMAT, view, cluster, terms), signer);
+    var backup = new Backup(view, header(FORMAT, view, cluster, terms), signer);
     backup.begun = !after.isEmpty();
     backup.skippedThrough = after.isEmpty() ? null : after;
     return backup;
@@ -114,9 +106,7 @@ public final class Backup implements AutoCloseable {
     }
     ended = true;
     HashCode hash = hasher.hash();
-    return endless
-        ? null
-        : end(count, signer == null ? null : signer.apply(statement(version, header, hash)), hash);
+    return end(count, signer == null ? null : signer.apply(statement(version, header, hash)), hash);
   }
 
   @Override
@@ -153,7 +143,7 @@ public final class Backup implements AutoCloseable {
     return "backup " + version + " " + Hashing.sha256().hashBytes(header) + " " + rows;
   }
 
-  static Bytes end(long count, @Nullable Bytes note, HashCode hash) {
+  private static Bytes end(long count, @Nullable Bytes note, HashCode hash) {
     ByteWriter end = new ByteWriter(64).putByte(END).putNumber(count);
     if (note != null) {
       end.putSized(note.array(), 0, note.length());

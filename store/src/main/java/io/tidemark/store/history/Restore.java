@@ -153,10 +153,6 @@ public final class Restore {
     return frame;
   }
 
-  /** The frame that would end the backup after the rows read so far. */
-  Bytes endFrame() {
-    return Backup.end(count, null, hasher.hash());
-  }
 
   /** An unsigned backup that was resumed after the upgrade ends with a note, which is ignored. */
   private void checkEnd(ByteReader end) throws IOException {

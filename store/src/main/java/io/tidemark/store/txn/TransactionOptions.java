@@ -20,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param nanoClock times procedures
  * @param recordIndexes serves queries
  * @param refusesUndatedIds whether the disk has no room for more of an identity's undated IDs
- * @param isClusterUpgraded whether no node can run release 0.2.0 any more
- * @param isOnlyRelease whether none can run any earlier release than this one
+ * @param isOnlyRelease whether no node can run an earlier release than this one any more
  */
 public record TransactionOptions(
     Duration requestRetention,
@@ -31,7 +30,6 @@ public record TransactionOptions(
     RunClock nanoClock,
     IndexFinder recordIndexes,
     Predicate<String> refusesUndatedIds,
-    BooleanSupplier isClusterUpgraded,
     BooleanSupplier isOnlyRelease) {
 
   /** Finds an application's index of its record, for a query on one version. */
@@ -49,7 +47,6 @@ public record TransactionOptions(
           System::nanoTime,
           (_, _) -> null,
           _ -> false,
-          () -> true,
           () -> true);
 
   public TransactionOptions withRequestRetention(Duration retention) {
@@ -61,7 +58,6 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        isClusterUpgraded,
         isOnlyRelease);
   }
 
@@ -74,7 +70,6 @@ public record TransactionOptions(
         nanos,
         recordIndexes,
         refusesUndatedIds,
-        isClusterUpgraded,
         isOnlyRelease);
   }
 
@@ -87,7 +82,6 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        isClusterUpgraded,
         isOnlyRelease);
   }
 
@@ -100,7 +94,6 @@ public record TransactionOptions(
         nanoClock,
         indexes,
         refusesUndatedIds,
-        isClusterUpgraded,
         isOnlyRelease);
   }
 
@@ -113,12 +106,10 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         identities,
-        isClusterUpgraded,
         isOnlyRelease);
   }
 
-  public TransactionOptions withClusterUpgraded(
-      BooleanSupplier upgraded, BooleanSupplier toThisRelease) {
+  public TransactionOptions withOnlyRelease(BooleanSupplier isOnly) {
     return new TransactionOptions(
         requestRetention,
         timeLimit,
@@ -127,7 +118,6 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        upgraded,
-        toThisRelease);
+        isOnly);
   }
 }

@@ -57,24 +57,10 @@ class BackupTest {
   }
 
   @Test
-  void aBackupCutAnywhereGoesOnToTheSameRows(@TempDir Path folder) throws IOException {
-    TxId version = write("large".repeat(100_000));
-    byte[] whole = backUp(version);
-    int resumed = 0;
-    for (int cut = whole.length; cut > 0; cut -= 170_001) {
-      PartialBackup kept = PartialBackup.in(new ByteArrayInputStream(whole, 0, cut)).orElse(null);
-      if (kept == null) {
-        continue;
-      }
-      Path file =
-          Files.write(folder.resolve("partial"), Arrays.copyOf(whole, (int) kept.wholeBytes()));
-      resumed++;
-      byte[] rest = bytesOf(Backup.rest(engine.viewAt(kept.version()), kept.lastKey()));
-      Files.write(file, rest, StandardOpenOption.APPEND);
-      PartialBackup.finish(file);
-      assertThat(restore(Files.readAllBytes(file)).verify()).isEqualTo(restore(whole).verify());
-    }
-    assertThat(resumed).isGreaterThan(2);
+  void anUnsignedBackupThatStoppedIsBegunAgain() throws IOException {
+    byte[] whole = backUp(write("large".repeat(100_000)));
+
+    assertThat(PartialBackup.in(new ByteArrayInputStream(whole, 0, whole.length - 1))).isEmpty();
   }
 
   @Test

@@ -241,11 +241,6 @@ final class ArchiveFaults implements SharedPlace.Voters {
   }
 
   @Override
-  public boolean knowTokens() {
-    return true;
-  }
-
-  @Override
   public CompletableFuture<Boolean> ask(String voter, UUID token) {
     return CompletableFuture.completedFuture(
         archiving.of(cluster.machine(voter).running()).placeAmong(this).finds(token));

@@ -23,7 +23,6 @@ final class Deploying {
             node.storage().store(),
             catalogs,
             node.service(),
-            () -> true,
             () -> node.later(World.MS, this::check),
             node.machine().clock());
     node.later(0, this::tick);

@@ -8,7 +8,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.sim.Bank.Kind;
 import java.util.ArrayList;
@@ -166,49 +165,7 @@ class HandOverTest {
   @ParameterizedTest
   @ValueSource(ints = {3, 5, 7})
   void anOperatorCanHandOverToANodeThatHasJustRestarted(int voters) {
-    assertHandsOverAfterARestart(new Scenario(voters), voters);
-  }
-
-  /** Release 0.2.0 neither says nor hears that a node has just started. */
-  @Test
-  @KnownIssue(
-      value = "While a node runs 0.2.0, a hand-over just after a start can be lost",
-      failsWith = "the hand-over")
-  void andAlsoIfEitherOfThemRunsTheSecondRelease() {
-    var s = new Scenario(3);
-    s.cluster.setTap(
-        (_, to, message) -> {
-          if (message instanceof Message.Ack ack && ack.justStarted()) {
-            to.running().deliver(replica -> replica.receive(withoutNewsOfTheStart(ack)));
-            return false;
-          }
-          return true;
-        });
-
-    assertHandsOverAfterARestart(s, 3);
-  }
-
-  private static Message.Ack withoutNewsOfTheStart(Message.Ack ack) {
-    return new Message.Ack(
-        ack.from(),
-        ack.term(),
-        ack.round(),
-        ack.stamp(),
-        ack.confirmed(),
-        ack.aligned(),
-        ack.last(),
-        ack.durable(),
-        ack.applied(),
-        ack.stalled(),
-        ack.stopping(),
-        false,
-        ack.slow(),
-        ack.proposalsQueue(),
-        ack.archived(),
-        ack.gaps());
-  }
-
-  private static void assertHandsOverAfterARestart(Scenario s, int voters) {
+    var s = new Scenario(voters);
     s.run(ofSeconds(5));
     Machine old = s.leader();
     Machine next = voters == 3 ? s.allBut(old).getFirst() : neighbourOf(s, old);

@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.consensus.message.Message;
-import io.tidemark.log.Membership;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -34,23 +32,6 @@ class ShrunkClusterTest {
     a.wipe();
 
     assertThatItWaits();
-  }
-
-  @Test
-  void aClusterThatCannotMarkALeavingVoterKeepsItsMajorityUntilItIsUpgraded() {
-    var old = new Scenario(Profile.reference(3), 1, Membership.FIRST_PROTOCOL);
-    Machine first = old.allBut(old.leader()).getFirst();
-    assertThat(old.change(REMOVE, first.name())).isCompleted();
-    first.kill();
-    old.run(ofSeconds(2));
-    Supplier<String> follower = () -> old.allBut(first, old.leader()).getFirst().name();
-
-    assertThat(old.change(REMOVE, follower.get()).exceptionNow())
-        .hasMessageContaining("finish the upgrade");
-
-    old.allBut(first).forEach(machine -> machine.install(Membership.NEWEST_PROTOCOL));
-    old.run(ofSeconds(10));
-    assertThat(old.change(REMOVE, follower.get())).isCompleted();
   }
 
   @Test

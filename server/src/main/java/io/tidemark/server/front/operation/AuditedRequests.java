@@ -131,23 +131,19 @@ public final class AuditedRequests implements AutoCloseable {
     Limits.require(
         "the size of an act's details", report.getDetailsBytes().size(), Act.DETAILS_BYTES);
     ReadRights.toCommitted(caller, sources).close();
-    AdminReply.Builder reply = AdminReply.newBuilder().setMessage("reported by the caller");
-    if (attestor.isActive()) {
-      if (rows == null && report.getAct().equals(EXPORT)) {
-        throw TidemarkException.forbidden(
-            "a node signs an export only with its rows; use the command of release 0.4.0 or later");
-      }
-      String statement =
-          Provenance.statementOf(report.getAct(), report.getDetails())
-              + Provenance.BY
-              + caller.principal().name()
-              + (rows == null ? "" : Provenance.WITH_ROWS + rows.hex());
-      reply.setNote(attestor.sign(statement).asUtf8());
-    } else {
-      // A node that has only just started cannot tell whether the cluster signs.
-      sources.replica().replicaStatus().requireServing();
+    if (rows == null && report.getAct().equals(EXPORT)) {
+      throw TidemarkException.forbidden(
+          "a node signs an export only with its rows; use the command of release 0.4.0 or later");
     }
-    return reply.build();
+    String statement =
+        Provenance.statementOf(report.getAct(), report.getDetails())
+            + Provenance.BY
+            + caller.principal().name()
+            + (rows == null ? "" : Provenance.WITH_ROWS + rows.hex());
+    return AdminReply.newBuilder()
+        .setMessage("reported by the caller")
+        .setNote(attestor.sign(statement).asUtf8())
+        .build();
   }
 
   @Override

@@ -122,12 +122,7 @@ final class Backups {
         sources.replica().replicaStatus().terms().truncateAfter(view.position().seqno());
     var encoded = ByteBuffer.allocate(terms.encodedBytes());
     terms.encode(encoded);
-    if (attestor.isActive()) {
-      return Backup.signed(view, cluster, Bytes.wrap(encoded.array()), afterKey, attestor::sign);
-    }
-    return afterKey.isEmpty()
-        ? Backup.of(view, cluster, Bytes.wrap(encoded.array()))
-        : Backup.rest(view, afterKey);
+    return Backup.signed(view, cluster, Bytes.wrap(encoded.array()), afterKey, attestor::sign);
   }
 
   void end(Caller caller, Opened opened) {

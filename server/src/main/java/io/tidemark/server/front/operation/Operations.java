@@ -341,7 +341,7 @@ public final class Operations {
 
   private CompletableFuture<AdminReply> report(ReplyChannel origin, ReportActRequest report) {
     Caller caller = origin.caller();
-    if (!report.hasRows() || !Attestor.signs(sources.replica().replicaStatus())) {
+    if (!report.hasRows()) {
       return Tasks.run(
           Tasks.now(), caller.account().readers(), () -> acts.acknowledge(caller, report, null));
     }

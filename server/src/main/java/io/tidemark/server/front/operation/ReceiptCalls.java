@@ -138,7 +138,7 @@ final class ReceiptCalls {
     }
     throw TidemarkException.unavailable(
         status.head() == null
-            ? "this node signs no head yet; it does once every node is upgraded"
+            ? "this node signs no head yet; it does once it serves"
             : "this node has no head for that yet which is signed by a majority of the voters"
                 + others);
   }

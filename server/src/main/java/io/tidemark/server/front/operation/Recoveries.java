@@ -170,8 +170,7 @@ final class Recoveries {
                   new Survivors(answers, Duration.ofNanos(System.nanoTime() - startNanos));
               Instant date = survivors.date();
               Set<String> keys = survivors.keysInForce(planned, known.keys(), UUID.randomUUID());
-              String remarks =
-                  known.remark() + (survivors.needConfirmation(planned) ? CONFIRM_NEXT : "");
+              String remarks = known.remark() + (planned.mayLoseCommits() ? CONFIRM_NEXT : "");
               var order = request.toBuilder().setChecked(true).addAllRevoked(keys).build();
               return takeUp(origin.caller(), keys)
                   .thenCompose(_ -> askAll(peers, origin, order))

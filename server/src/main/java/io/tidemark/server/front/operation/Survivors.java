@@ -32,7 +32,7 @@ public record Survivors(Map<String, Survivor> answers, Duration askingTook) {
     return Survivor.newBuilder()
         .setSerial(serial)
         .addAllRevoked(revocations.keys())
-        .setTakesLossNotes(true)
+        .setTakesLossNotes(true) // Release 0.4.0 asks.
         .setEpochMillis(now.toEpochMilli())
         .build();
   }
@@ -40,15 +40,10 @@ public record Survivors(Map<String, Survivor> answers, Duration askingTook) {
   /** The keys that each of them must have on its disk before the recovery. */
   public Set<String> keysInForce(RecoveryPlan plan, Set<String> asked, UUID lossId) {
     var keys = new TreeSet<>(revoked(asked));
-    if (needConfirmation(plan)) {
+    if (plan.mayLoseCommits()) {
       keys.add(LossNotes.newLoss(lossId));
     }
     return keys;
-  }
-
-  /** Whether they will serve only administrators, until one confirms the revocations. */
-  boolean needConfirmation(RecoveryPlan plan) {
-    return plan.mayLoseCommits() && allTakeLossNotes();
   }
 
   /**
@@ -82,11 +77,6 @@ public record Survivors(Map<String, Survivor> answers, Duration askingTook) {
     answers.values().forEach(answer -> keys.addAll(answer.getRevokedList()));
     answers.entrySet().forEach(answer -> keys.removeAll(keysOf(answer)));
     return keys;
-  }
-
-  /** A node of 0.2.0 would take one of the {@link LossNotes} for a serial number. */
-  boolean allTakeLossNotes() {
-    return answers.values().stream().allMatch(Survivor::getTakesLossNotes);
   }
 
   /** The nodes whose certificates are among these. */

@@ -34,7 +34,7 @@ import io.tidemark.store.data.Space;
  * <p>In {@link #DATED_VERSION} the payload's time is the date of all its transactions, and is never
  * earlier than that of a payload before it. It is stored doubled, plus one if the first transaction
  * writes it to the row {@link #DATE_KEY}. That row is not sent either. {@link #VERSION} has a plain
- * wall-clock time, and is written while a node of release 0.2.0 may still lead.
+ * wall-clock time, as release 0.2.0 wrote it.
  *
  * <p>Release 0.1.0 wrote {@link #FIRST_VERSION}. It has no envelopes, names, counters or stamps; a
  * table's index always follows the tag, and a key is sized.

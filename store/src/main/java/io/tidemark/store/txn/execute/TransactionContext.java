@@ -687,12 +687,11 @@ final class TransactionContext implements StoredTransaction {
     }
   }
 
-  /** Release 0.2.0 would take a call's number for a part of the decline's reason. */
   @Override
   public void beginCall(int number) {
     requireUsable();
     Objects.checkIndex(number, Integer.MAX_VALUE);
-    if (called == null && isClusterUpgraded()) {
+    if (called == null) {
       if (numberedCalls == null) {
         numberedCalls = new NumberedCalls();
       }
@@ -703,11 +702,6 @@ final class TransactionContext implements StoredTransaction {
   /** What {@link #beginCall} was last given, or {@link Decline#NO_CALL}. */
   int callNumber() {
     return numberedCalls == null ? Decline.NO_CALL : numberedCalls.current;
-  }
-
-  @Override
-  public boolean isClusterUpgraded() {
-    return options.isClusterUpgraded().getAsBoolean();
   }
 
   @Override

@@ -92,7 +92,7 @@ public final class Sequencer<T> {
       return true;
     }
 
-    /** False while a release that lets dates fall may still lead. */
+    /** False only in tests, to make the undated entries that release 0.2.0 has left in logs. */
     default boolean keepsDatesInOrder() {
       return true;
     }

@@ -216,8 +216,8 @@ class RecordTest {
       try (View view = rig.engine.view()) {
         whole.writeBytes(bytesOf(Backup.of(view, "c", Bytes.EMPTY)));
         for (Bytes key : keys(view.scan(PAYMENTS.start(), PAYMENTS.end()))) {
-          assertThat(bytesOf(Backup.rest(view, key)))
-              .isEqualTo(bytesOf(Backup.rest(rig.model.view(), key)));
+          assertThat(bytesOf(Backup.signed(view, "c", Bytes.EMPTY, key, Bytes::utf8)))
+              .isEqualTo(bytesOf(Backup.signed(rig.model.view(), "c", Bytes.EMPTY, key, Bytes::utf8)));
         }
       }
       new Restore(new ByteArrayInputStream(whole.toByteArray()))

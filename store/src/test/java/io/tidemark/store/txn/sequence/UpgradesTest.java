@@ -92,8 +92,7 @@ class UpgradesTest {
           new WindowLimits(1 << 20, 1 << 30, 1 << 10),
           store -> new DeployedCatalogs(store, List.of(), new AllVersions()));
   private final DeployedCatalogs catalogs = (DeployedCatalogs) leader.catalogs;
-  private final Upgrades upgrades = new Upgrades(catalogs, false, () -> this.isClusterUpgraded);
-  private boolean isClusterUpgraded = true;
+  private final Upgrades upgrades = new Upgrades(catalogs, false);
   private Census census = listing(Deployment.NONE);
 
   private final class AllVersions implements Library {
@@ -299,19 +298,6 @@ class UpgradesTest {
       assertIndexIsRight(head);
       assertThat(oldEntries.next()).isFalse();
     }
-  }
-
-  @Test
-  void anApplicationThatWasBuiltInWaitsUntilNoNodeCanGoBackToItsOldIndexes() {
-    versions.put(changed, new ApplicationVersion(versions.get(changed).parts(), true));
-    isClusterUpgraded = false;
-    list(changed, changed, changed);
-    assertThat(deployment()).isNull();
-
-    isClusterUpgraded = true;
-    settle();
-
-    assertThat(deployment().active()).isEqualTo(changed);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.tidemark.lab.cluster;
 
-import io.tidemark.admin.LocalFounding;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
@@ -41,11 +40,6 @@ record Install(List<Path> entries) {
   byte[] shipped(String file) throws IOException {
     return resource(Install.class.getPackageName().replace('.', '/') + "/" + file)
         .orElseThrow(() -> new IllegalArgumentException("the nodes' release lacks " + file));
-  }
-
-  /** Whether its nodes wait to be founded. Those of 0.2.0 form a cluster by themselves. */
-  boolean needsFounding() throws IOException {
-    return resource(LocalFounding.class.getName().replace('.', '/') + ".class").isPresent();
   }
 
   private Optional<byte[]> resource(String name) throws IOException {

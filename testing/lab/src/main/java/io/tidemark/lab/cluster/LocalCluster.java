@@ -16,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -78,11 +77,7 @@ public final class LocalCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "stop-nodes"));
     try {
       List<String> all = cluster.file.names();
-      if (options.install.needsFounding()) {
-        cluster.startAndFound();
-      } else {
-        cluster.startWithPermits();
-      }
+      cluster.startAndFound();
       cluster.await("the cluster to take writes", all, () -> cluster.nodes.isHealthy(all));
       if (options.lease.compareTo(ConsensusSettings.DEFAULT_LEASE) > 0) {
         cluster.pinLeader();
@@ -111,17 +106,6 @@ public final class LocalCluster implements AutoCloseable {
             instanceof RemoteFounding.Delivered(var order)) {
       folder.pin().pin(order.history());
     }
-  }
-
-  /** A new node of 0.2.0 helps to found a cluster only before the time in its permit. */
-  private void startWithPermits() throws IOException {
-    for (String node : file.names()) {
-      Path permit = folder.configFile(node).resolveSibling("founding");
-      if (!Files.exists(permit)) {
-        Files.writeString(permit, Instant.now().plus(STARTUP) + "\n");
-      }
-    }
-    start(file.names());
   }
 
   /** Writes {@code cluster.json}, by which other processes learn that the cluster is ready. */

@@ -101,7 +101,7 @@ class ReplacedMachineIT {
     try (var nodes = new Nodes(() -> before)) {
       Await.until("a-2 to learn the new address", PATIENCE, () -> a2Knows(newPort, nodes));
       var lost = ConfigFile.read(folder.resolve("old/a-3/node.toml")).self();
-      assertThat(nodes.announce(AddressBook.Listing.of(lost))).isTrue();
+      nodes.announce(AddressBook.Listing.of(lost));
       Await.until("a-2 to go back to the old one", PATIENCE, () -> a2Knows(oldPort, nodes));
     }
   }

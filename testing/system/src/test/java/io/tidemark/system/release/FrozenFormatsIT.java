@@ -19,11 +19,13 @@ import io.tidemark.client.Feed;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
+import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.ledger.Keys;
 import io.tidemark.ledger.Payment;
 import io.tidemark.ledger.Tables;
+import io.tidemark.log.Membership;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.archive.ArchiveRestore;
@@ -48,6 +50,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -122,6 +125,18 @@ class FrozenFormatsIT {
         assertThat(north.write(Freezer.hold().withRequestId("again")).declined()).isTrue();
         assertThat(new Shell(folder).ok("tidemark archive check --dir .")).contains("matches");
       }
+      assertThat(
+              north
+                  .receipts()
+                  .get(north.write(newPayment()).id())
+                  .verify(north.receipts().policy())
+                  .rows())
+          .singleElement()
+          .returns(null, row -> row.restatedAt())
+          .returns(1L, row -> Payment.decode(row.key(), row.value()).amount());
+      assertThat(cluster.process(NODE).log())
+          .content()
+          .contains("moves the cluster to protocol " + Membership.NEWEST_PROTOCOL);
       assertThatThrownBy(() -> revoked.get("notes", GREETING, View.COMMITTED))
           .hasMessageContaining("revoked");
       assertThat(cluster.process(NODE).log()).content().doesNotContain("damaged");
@@ -169,6 +184,12 @@ class FrozenFormatsIT {
           .into(engine, folder.resolve("scratch"), new AtOnce(Runnable::run, 1), _ -> {});
       assertThat(new History(engine).digest(last).hash()).isEqualTo(facts().digest());
     }
+  }
+
+  private static Write newPayment() {
+    return Write.call(
+        "ledger.transfer",
+        Map.of("from", "north/ops", "to", "south/alice", "amount", 1, "currency", "EUR"));
   }
 
   private static String hashOfBackup(TidemarkClient admin, TxId at) throws Exception {
