@@ -17,7 +17,7 @@ An activation [marks](../tenures.md) each type of event that it ends. The last v
 
 **A wrong guess.** An error was first rejected, since it seemed to stop every bank for good. But it need only stop those who are owed a row, and a version can end a type on purpose by giving it no audience.
 
-**Types that 0.3.0 left out.** That release wrote no mark, but every change of a deployment is in the log, and a reader that is behind such a change needs that stretch of the log anyway.
+**Types that 0.3.0 left out, as 0.4.0 handled them.** That release wrote no mark, but every change of a deployment is in the log, and a reader that is behind such a change needs that stretch of the log anyway.
 So `DeploymentSearch` first reads from the reader's place to the last unmarked change, and `UnmarkedEvents` works out the marks that those changes would have left. A version whose jar is gone may have made events of any of its tables, as with a real mark.
 A removal or an activation does not name the version that it ends. If one is the first change after the reader's place, the search goes back for the change before it, by up to 16 million transactions. If that fails, any table that no other application has may have made events.
 Each change by this release also writes a mark with the same version, so a deployment by a leader of 0.3.0 in the middle of an upgrade shows too.
@@ -26,11 +26,15 @@ Each change by this release also writes a mark with the same version, so a deplo
 That was called incurable, since such a state cannot be told from one whose table never made events. It is true of the state, and not of the log.
 
 **What the search broke.** A tester (a model) deleted a chunk of the archive between a reader and the last deployment. The search failed there, so the reader lost the events before the hole too. A hole now counts as a change to an unknown version, and the search goes on behind it. `UpgradesTest.andAlsoIfItWasLeftOutInAHoleOfTheLog` has that rule.
-The same tester showed a sound stream that stops behind a removal whose version the log no longer names. That is a [known issue](../../docs/known-issues.md#open-bugs), and no cure was tried. Asking all jars that are left would skip events again if one is gone, and the state cannot prove that none is: it keeps no jar of over 48 MiB, and none of 0.2.0.
+The same tester showed a sound stream that stops behind a removal whose version the log no longer names. That stayed a known issue of 0.4.0, and no cure was tried. Asking all jars that are left would skip events again if one is gone, and the state cannot prove that none is: it keeps no jar of over 48 MiB, and none of 0.2.0.
 
 **Not taken.** A write in the log often has the value that it replaced, which would spare the search backwards. It lacks that value if the row was written shortly before, or changed much.
 
-**Test.** `UpgradesTest.aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing`, `andAlsoOnceItsJarIsGone` and `aVersionThatWasNeverActiveLeavesNothingOut`, which were known issues, and `andAlsoIfTheLogNoLongerNamesItsVersion`. `UpgradedEventsIT` starts from a real node of 0.3.0. `OldRowsIT.anEventIsNotSkippedWhileItsTypeIsLeftOut`, `aFeedOfAllTablesStopsBeforeARowThatIsLeftOut` and `whatIsLeftOutStopsNobodyWhoCouldNotHaveSeenIt`, and `UpgradesTest.anEmptyTableThatAnEarlierReleaseGaveUpIsNotTakenForAnotherApplications`.
+**The search was removed in 0.5.0.** It took about 400 lines, for readers that are two releases behind, and still had the known issue above. Commit 903f8db4 has it.
+A cursor from before the last unmarked change now gets `TOO_OLD`, which names that change. Nothing is skipped in silence, and the rows are still in the feed of their tables.
+The price is that a stream from the very beginning is refused even if the application was deployed only once under 0.3.0. The state cannot show that it was.
 
-**Cost.** A reader that is behind when a table or a type is given up for good needs a decision. A stream from before the last deployment under 0.3.0 waits until its node has searched the log up to there, once in each run of the node. It gets `UNAVAILABLE` after each 2 s of that, and the next try goes on. A node with only the quick compiler took about 9 s for 360 MB in an archive.
+**Test.** `UpgradesTest.aTypeOfEventThatAVersionLeavesOutIsKnownToBeMissing` and `theLastDeploymentThatLeftNoMarkIsRememberedThroughLaterOnes`. `UpgradedEventsIT` starts from a real node of 0.3.0. `OldRowsIT.anEventIsNotSkippedWhileItsTypeIsLeftOut`, `aFeedOfAllTablesStopsBeforeARowThatIsLeftOut` and `whatIsLeftOutStopsNobodyWhoCouldNotHaveSeenIt`, and `UpgradesTest.anEmptyTableThatAnEarlierReleaseGaveUpIsNotTakenForAnotherApplications`.
+
+**Cost.** A reader that is behind when a table or a type is given up for good needs a decision. In 0.4.0, a stream from before the last deployment under 0.3.0 waited until its node had searched the log up to there, once in each run of the node. It got `UNAVAILABLE` after each 2 s of that, and the next try went on. A node with only the quick compiler took about 9 s for 360 MB in an archive.
 A reader that is behind a version whose jar is gone is stopped at each row of that version's tables without events, though it may have made none.

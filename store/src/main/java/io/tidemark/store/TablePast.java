@@ -1,7 +1,6 @@
 package io.tidemark.store;
 
 import com.google.common.collect.Range;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Table;
 import java.util.ArrayList;
@@ -51,32 +50,6 @@ public final class TablePast {
   public record Former(
       String table, String application, Supplier<Optional<Application>> code, long throughSeqno) {}
 
-  /**
-   * The time in which a release before 0.4.0 changed an application. That left no marks in the
-   * state, so only the log says which version was active when.
-   */
-  public interface Unmarked {
-    /**
-     * A write of the application's deployment, and whether its transaction declared tables.
-     *
-     * @param deployment null at the end of a stretch that neither the log nor the archive has
-     */
-    record Change(long seqno, @Nullable Bytes deployment, boolean declares) {}
-
-    /** The last change of that time. */
-    long throughSeqno();
-
-    /**
-     * Whether earlier changes could add nothing about the version at a sequence number.
-     *
-     * @param changes in order, with none missing from the first, or from that number, to the last
-     */
-    boolean showVersionAt(long seqno, List<Change> changes);
-
-    /** What {@link TablePast#silencedBy} would say, had those changes left marks. It loads code. */
-    List<Former> silencedAfter(long seqno, List<Change> changes);
-  }
-
   /** Stands for an {@link Holder#UNKNOWN} holder. No application has this name. */
   public static final String SOME_APPLICATION = "/";
 
@@ -90,7 +63,7 @@ public final class TablePast {
 
   private final Map<String, Former> left = new TreeMap<>();
   private final List<Former> silenced = new ArrayList<>();
-  private final Map<String, Unmarked> unmarked = new HashMap<>();
+  private final Map<String, Long> unmarked = new HashMap<>();
   private final Set<String> beingDropped = new HashSet<>();
 
   TablePast() {}
@@ -111,8 +84,8 @@ public final class TablePast {
     silenced.add(former);
   }
 
-  public void unmarked(String application, Unmarked past) {
-    unmarked.put(application, past);
+  public void unmarked(String application, long throughSeqno) {
+    unmarked.put(application, throughSeqno);
   }
 
   public void dropping(String table) {
@@ -143,10 +116,9 @@ public final class TablePast {
         .toList();
   }
 
-  /** Present if the application was changed after a sequence number, and that left no mark. */
-  public Optional<Unmarked> unmarkedAfter(String application, long seqno) {
-    return Optional.ofNullable(unmarked.get(application))
-        .filter(past -> seqno < past.throughSeqno());
+  /** When a release before 0.4.0, which left no marks, last changed the application; or zero. */
+  public long unmarkedThrough(String application) {
+    return unmarked.getOrDefault(application, 0L);
   }
 
   /** The version that last gave the table up, whether or not another has declared it since. */

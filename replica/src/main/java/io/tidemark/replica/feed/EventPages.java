@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.tail.DecodedSpan;
@@ -22,7 +23,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /** The pages of one application's events, as one reader may see them. */
 final class EventPages implements FeedPages<EventPage> {
@@ -32,17 +32,15 @@ final class EventPages implements FeedPages<EventPage> {
   private final String application;
   private final FeedHost host;
   private final FeedLog log;
-  private final LoggedDeployments deployments;
   private EventPage.Builder page = EventPage.newBuilder();
   private long bytes;
 
   /** As of the catalog of the last {@link #selection}. */
   private List<LeftOut> leftOut = List.of();
 
-  EventPages(String application, FeedHost host, FeedLog log, LoggedDeployments deployments) {
+  EventPages(String application, FeedHost host, FeedLog log) {
     this.host = host;
     this.log = log;
-    this.deployments = deployments;
     this.application = application;
   }
 
@@ -52,18 +50,11 @@ final class EventPages implements FeedPages<EventPage> {
   }
 
   @Override
-  public Optional<CompletableFuture<?>> prepare(ReadRights access, FeedPosition after) {
-    long seqno = after.passedSeqno();
-    TablePast past = access.catalog().latest().past();
-    return past.unmarkedAfter(application, seqno)
-        .map(
-            early -> new DeploymentSearch(deployments, log, host, application, early).after(seqno));
-  }
-
-  @Override
   public Selection selection(ReadRights access, FeedPosition after) {
     Set<String> tables = tablesWithEvents(access);
-    leftOut = findLeftOut(access.catalog().latest().past(), tables, after);
+    TablePast past = access.catalog().latest().past();
+    requireMarked(past, after);
+    leftOut = findLeftOut(past, tables, after);
     return Selection.rowsOf(
         Sets.union(tables, leftOut.stream().map(LeftOut::table).collect(toSet())));
   }
@@ -130,7 +121,7 @@ final class EventPages implements FeedPages<EventPage> {
   private List<LeftOut> findLeftOut(
       TablePast past, Set<String> tablesWithEvents, FeedPosition after) {
     List<LeftOut> found = new ArrayList<>();
-    for (TablePast.Former former : silencedAfter(past, after.passedSeqno())) {
+    for (TablePast.Former former : past.silencedBy(application, after.passedSeqno())) {
       Range<Long> then = Range.atMost(former.throughSeqno());
       for (TablePast.Era era : past.eras(former.table(), application)) {
         // The era in which a type ended was this application's, even if it has been dropped since.
@@ -155,15 +146,18 @@ final class EventPages implements FeedPages<EventPage> {
     return found;
   }
 
-  private List<TablePast.Former> silencedAfter(TablePast past, long seqno) {
-    List<TablePast.Former> all = new ArrayList<>(past.silencedBy(application, seqno));
-    past.unmarkedAfter(application, seqno)
-        .map(
-            early ->
-                early.silencedAfter(
-                    seqno, deployments.of(application, seqno, early.throughSeqno())))
-        .ifPresent(all::addAll);
-    return all;
+  /** Where no marks say which versions were active, an event could be passed over in silence. */
+  private void requireMarked(TablePast past, FeedPosition after) {
+    long unmarkedSeqno = past.unmarkedThrough(application);
+    if (after.passedSeqno() < unmarkedSeqno) {
+      TxId oldest = log.placeAfter(unmarkedSeqno).id();
+      throw TidemarkException.about(
+          ErrorCode.TOO_OLD,
+          oldest,
+          ("the events of %s start after %s, when a release before 0.4.0 last deployed it."
+                  + " Go on from there, and take what came before from the feed of its tables")
+              .formatted(application, oldest));
+    }
   }
 
   private TidemarkException refusalOf(LoggedRow row) {

@@ -33,7 +33,7 @@ public final class Feed<P extends Message> {
   private static final long HEARTBEAT_NANOS = CommittedTail.HEARTBEAT.toNanos();
 
   /** How soon a feed that is stuck or paused looks again. */
-  static final Duration RETRY = Duration.ofMillis(20);
+  private static final Duration RETRY = Duration.ofMillis(20);
 
   /** A page of this size may count against its caller's share, which is charged in 32 KiB units. */
   private static final int LARGE_PAGE_BYTES = 16 << 10;
@@ -91,7 +91,7 @@ public final class Feed<P extends Message> {
   /** The next page, or nothing once closed. Call it again only when that has completed. */
   public CompletableFuture<Optional<P>> next() {
     if (catalog == null) {
-      resume = resume.thenCompose(this::start);
+      resume = resume.thenCompose(after -> host.run(FeedHost.Lane.START, () -> begin(after)));
     }
     var page = new CompletableFuture<Optional<P>>();
     poll(page);
@@ -103,32 +103,11 @@ public final class Feed<P extends Message> {
     closed = true;
   }
 
-  private CompletableFuture<FeedPosition> start(FeedPosition after) {
-    return host.run(FeedHost.Lane.START, () -> begin(after))
-        .thenCompose(
-            preparing ->
-                preparing.isEmpty()
-                    ? completedFuture(after)
-                    : preparing
-                        .get()
-                        .thenCompose(_ -> host.run(FeedHost.Lane.START, () -> select(after))));
-  }
-
-  /** Checks the request, and selects what to read unless the pages must first be prepared. */
-  private Optional<CompletableFuture<?>> begin(FeedPosition after) {
+  /** Checks the request, and selects what to read. */
+  private FeedPosition begin(FeedPosition after) {
     requireServing(after);
     try (var access = ReadRights.toCommitted(caller, sources)) {
       pages.requireKnown(access);
-      Optional<CompletableFuture<?>> preparing = pages.prepare(access, after);
-      if (preparing.isEmpty()) {
-        var _ = followCatalog(access, after);
-      }
-      return preparing;
-    }
-  }
-
-  private FeedPosition select(FeedPosition after) {
-    try (var access = ReadRights.toCommitted(caller, sources)) {
       var _ = followCatalog(access, after);
     }
     return after;

@@ -8,8 +8,6 @@ import io.tidemark.replica.tail.FeedPosition;
 import io.tidemark.replica.tail.Selection;
 import io.tidemark.replica.tail.Viewer;
 import io.tidemark.store.engine.EngineException;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * What a {@link Feed} makes of the log: changes to rows, or an application's events. It gathers one
@@ -23,11 +21,6 @@ interface FeedPages<P extends Message> {
 
   /** Refuses a feed that names something which does not exist. It is called at the start. */
   void requireKnown(ReadRights access);
-
-  /** Begins what must be done before {@link #selection} is asked about the start, if anything. */
-  default Optional<CompletableFuture<?>> prepare(ReadRights access, FeedPosition after) {
-    return Optional.empty();
-  }
 
   /** What the pages need of the log after a place, which may change with the catalog. */
   Selection selection(ReadRights access, FeedPosition after);

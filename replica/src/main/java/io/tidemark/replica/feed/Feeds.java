@@ -19,7 +19,6 @@ public final class Feeds {
   private final ReadSources sources;
   private final ReadVersions versions;
   private final CommittedTail tail;
-  private final LoggedDeployments deployments = new LoggedDeployments();
 
   public Feeds(ReadSources sources, ReadVersions versions, CommittedTail tail) {
     this.sources = sources;
@@ -41,7 +40,7 @@ public final class Feeds {
   public Feed<EventPage> events(EventsRequest request, FeedHost host) {
     var log = new FeedLog(sources.replica(), tail, host, false);
     String application = Names.require("application", request.getApplication());
-    var pages = new EventPages(application, host, log, deployments);
+    var pages = new EventPages(application, host, log);
     FeedPosition cursor =
         request.getAfter().isEmpty() ? null : FeedPosition.parse(request.getAfter());
     CompletableFuture<FeedPosition> after =

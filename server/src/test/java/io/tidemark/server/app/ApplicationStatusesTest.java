@@ -8,7 +8,6 @@ import io.tidemark.wire.v1.ApplicationStatus;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationStatusesTest {
   @Test

@@ -53,7 +53,6 @@ public final class DeployedCatalogs implements Catalogs {
 
   private final Store store;
   private final Library library;
-  private final UnmarkedEvents unmarkedEvents;
   private final List<Application> builtIn;
   private final Catalog builtInCatalog;
   private final Cache<StateKey, State> recent =
@@ -66,7 +65,6 @@ public final class DeployedCatalogs implements Catalogs {
   public DeployedCatalogs(Store store, List<? extends Application> builtIn, Library library) {
     this.store = store;
     this.library = library;
-    this.unmarkedEvents = new UnmarkedEvents(library);
     this.builtIn =
         Stream.<Application>concat(builtIn.stream(), Stream.of(new Activation())).toList();
     this.builtInCatalog = Catalog.of(this.builtIn);
@@ -263,10 +261,7 @@ public final class DeployedCatalogs implements Catalogs {
     deployments.forEach((name, deployment) -> closeWhileIndexed(catalog, name, deployment.next()));
     Tenures.addTo(catalog, library, snapshot);
     for (String name : deployments.keySet()) {
-      long through = Tenures.unmarkedThrough(name, snapshot);
-      catalog
-          .past()
-          .unmarked(name, unmarkedEvents.of(name, through, deployments, declarations.keySet()));
+      catalog.past().unmarked(name, Tenures.unmarkedThrough(name, snapshot));
     }
     return new State(key.epoch(), key.additions(), catalog.build(), deployments, declarations);
   }

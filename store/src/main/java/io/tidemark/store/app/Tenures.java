@@ -194,7 +194,7 @@ final class Tenures {
     }
   }
 
-  static TablePast.Former former(
+  private static TablePast.Former former(
       String table, String application, String version, long seqno, Library library) {
     Supplier<Optional<Application>> code =
         () ->

@@ -56,15 +56,14 @@ public final class Backup implements AutoCloseable {
   }
 
   /**
-   * A whole backup with no signature, for a store that has no certificate. The caller closes the view
-   * afterwards.
+   * A whole backup with no signature, for a store that has no certificate. The caller closes the
+   * view afterwards.
    *
    * @param terms the log's term history through the view's version, which the store cannot read
    */
   public static Backup of(View view, String cluster, Bytes terms) {
     return new Backup(view, header(UNSIGNED_FORMAT, view, cluster, terms), null);
   }
-
 
   /**
    * A signed backup. The signer vouches for every row, so it reads them all, even if it gives only

@@ -1,7 +1,5 @@
 package io.tidemark.store.history;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-
 import com.google.common.io.CountingInputStream;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
@@ -9,8 +7,6 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.data.FormatException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,8 +16,7 @@ import java.util.Optional;
  * @param lastKey the stored key of the last row that it holds
  * @param wholeBytes where that row's frame ends
  */
-public record PartialBackup(
-    String cluster, TxId version, Bytes lastKey, long wholeBytes) {
+public record PartialBackup(String cluster, TxId version, Bytes lastKey, long wholeBytes) {
   /**
    * Reads as far as the frames are whole, and closes the stream. Empty if it has no row, or is
    * unsigned: the rest that a node gives would not fit that.
@@ -36,15 +31,11 @@ public record PartialBackup(
       for (List<Row> rows = backup.nextRows(); rows != null; rows = backup.nextRows()) {
         found =
             new PartialBackup(
-                backup.cluster(),
-                backup.version(),
-                rows.getLast().key(),
-                in.getCount());
+                backup.cluster(), backup.version(), rows.getLast().key(), in.getCount());
       }
     } catch (FormatException _) {
       // The download goes on from here.
     }
     return Optional.ofNullable(found);
   }
-
 }

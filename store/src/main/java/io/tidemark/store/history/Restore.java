@@ -153,7 +153,6 @@ public final class Restore {
     return frame;
   }
 
-
   /** An unsigned backup that was resumed after the upgrade ends with a note, which is ignored. */
   private void checkEnd(ByteReader end) throws IOException {
     HashCode expected = hasher.hash();

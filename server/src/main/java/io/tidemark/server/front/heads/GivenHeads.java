@@ -75,8 +75,7 @@ public final class GivenHeads {
     if (newest == null) {
       throw replicaStatus.get().head() == null
           ? new TidemarkException(
-              ErrorCode.NOT_FOUND,
-              "this node signs no head yet; it does once it serves")
+              ErrorCode.NOT_FOUND, "this node signs no head yet; it does once it serves")
           : TidemarkException.unavailable("this node's disk lacks the recovery yet; ask another");
     }
     return newest.whole();

@@ -217,7 +217,8 @@ class RecordTest {
         whole.writeBytes(bytesOf(Backup.of(view, "c", Bytes.EMPTY)));
         for (Bytes key : keys(view.scan(PAYMENTS.start(), PAYMENTS.end()))) {
           assertThat(bytesOf(Backup.signed(view, "c", Bytes.EMPTY, key, Bytes::utf8)))
-              .isEqualTo(bytesOf(Backup.signed(rig.model.view(), "c", Bytes.EMPTY, key, Bytes::utf8)));
+              .isEqualTo(
+                  bytesOf(Backup.signed(rig.model.view(), "c", Bytes.EMPTY, key, Bytes::utf8)));
         }
       }
       new Restore(new ByteArrayInputStream(whole.toByteArray()))

@@ -19,7 +19,6 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.IndexSpace;
@@ -27,7 +26,6 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.TablePast;
-import io.tidemark.store.TablePast.Unmarked;
 import io.tidemark.store.app.Activation;
 import io.tidemark.store.app.ApplicationVersion;
 import io.tidemark.store.app.Census;
@@ -375,126 +373,36 @@ class UpgradesTest {
             }));
   }
 
-  /** What a stream is stopped at, if it starts there and the log still has what follows. */
+  /** The tables at whose rows a stream is stopped, if it starts there. */
   private List<String> silencedFrom(long seqno) {
-    TablePast past = catalogs.latest().past();
-    return Stream.concat(
-            past.silencedBy("app", seqno).stream(),
-            past.unmarkedAfter("app", seqno).stream()
-                .flatMap(early -> early.silencedAfter(seqno, changesIn(early, seqno)).stream()))
+    return catalogs.latest().past().silencedBy("app", seqno).stream()
         .map(TablePast.Former::table)
         .toList();
   }
 
-  private List<Unmarked.Change> changesIn(Unmarked past, long afterSeqno) {
-    List<Unmarked.Change> changes = new ArrayList<>();
-    for (long seqno = afterSeqno + 1; seqno <= past.throughSeqno(); seqno++) {
-      var id = new TxId(1, seqno);
-      try (Snapshot then = leader.store.snapshotAt(id)) {
-        Row row = then.row(Deployment.TABLE, Bytes.utf8("app"));
-        Row declared = then.row(Declaration.TABLE, Bytes.utf8("rows"));
-        if (row != null && row.version().equals(id)) {
-          boolean declares = declared != null && declared.version().equals(id);
-          changes.add(new Unmarked.Change(seqno, row.value(), declares));
-        }
-      }
+  @Test
+  void aTypeOfEventThatAVersionLeavesOutIsKnownToBeMissing() {
+    listVersionWithEvents();
+    list(bare);
+
+    assertThat(silencedFrom(0)).containsExactly("rows");
+    assertThat(catalogs.latest().past().unmarkedThrough("app")).isZero();
+  }
+
+  @Test
+  void theLastDeploymentThatLeftNoMarkIsRememberedThroughLaterOnes() {
+    listVersionWithEvents();
+    list(bare);
+    long unmarked;
+    try (Snapshot head = leader.store.snapshot()) {
+      unmarked = head.row(Deployment.TABLE, Bytes.utf8("app")).version().seqno();
     }
-    return changes;
-  }
-
-  /** A stream of events stops only at the types that the catalog knows to be left out. */
-  @Test
-  void aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing() {
-    listVersionWithEvents();
-    list(bare);
-    long leftOut = leader.store.head().seqno();
-    assertThat(silencedFrom(0)).containsExactly("rows");
-    list(v1);
     deleteMarks();
 
+    list(v1);
     list(changed);
 
-    assertThat(silencedFrom(0)).containsExactly("rows");
-    assertThat(silencedFrom(leftOut - 1)).containsExactly("rows");
-    assertThat(silencedFrom(leftOut)).isEmpty();
-  }
-
-  @Test
-  void andAlsoOnceItsJarIsGone() {
-    String telling = listVersionWithEvents();
-    list(bare);
-    long leftOut = leader.store.head().seqno();
-    list(changed);
-    deleteMarks();
-    versions.remove(telling);
-
-    list(v1);
-
-    assertThat(silencedFrom(0)).as("the types left out with no trace").contains("rows");
-    assertThat(silencedFrom(leftOut)).isEmpty();
-  }
-
-  @Test
-  void andAlsoIfTheLogNoLongerNamesItsVersion() {
-    listVersionWithEvents();
-    long active = leader.store.head().seqno();
-    list(Deployment.NONE);
-    list(bare);
-    deleteMarks();
-
-    list(v1);
-
-    assertThat(silencedFrom(active)).containsExactly("rows");
-  }
-
-  @Test
-  void andAlsoIfItWasLeftOutInAHoleOfTheLog() {
-    listVersionWithEvents();
-    long beforeHole = leader.store.head().seqno();
-    list(bare);
-    long afterHole = leader.store.head().seqno();
-    list(v1);
-    deleteMarks();
-    list(changed);
-    TablePast.Unmarked past = catalogs.latest().past().unmarkedAfter("app", 0).orElseThrow();
-    List<TablePast.Unmarked.Change> changes = changesIn(past, 0);
-    changes.replaceAll(
-        each ->
-            each.seqno() > beforeHole && each.seqno() <= afterHole
-                ? new TablePast.Unmarked.Change(afterHole, null, false)
-                : each);
-
-    assertThat(past.silencedAfter(0, changes))
-        .extracting(TablePast.Former::throughSeqno)
-        .containsExactly(afterHole);
-    assertThat(past.silencedAfter(afterHole, changes)).isEmpty();
-  }
-
-  @Test
-  @KnownIssue(
-      value = "A version that the log no longer names may have made any event",
-      failsWith = "the types of a jar that made none")
-  void aRemovalUnderAnEarlierReleaseLeavesOutOnlyWhatWasMade() {
-    list(bare);
-    long active = leader.store.head().seqno();
-    list(Deployment.NONE);
-    list(bare);
-    deleteMarks();
-
-    list(v1);
-
-    assertThat(silencedFrom(active)).as("the types of a jar that made none").isEmpty();
-  }
-
-  @Test
-  void aVersionThatWasNeverActiveLeavesNothingOut() {
-    versionWithEvents();
-    list(bare);
-    deleteMarks();
-
-    list(v1);
-
-    assertThat(silencedFrom(0)).as("the types that never were").isEmpty();
+    assertThat(catalogs.latest().past().unmarkedThrough("app")).isEqualTo(unmarked);
   }
 
   private Reply callAsMember(String procedure) {

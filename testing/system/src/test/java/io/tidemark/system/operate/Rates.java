@@ -39,14 +39,6 @@ public class Rates implements Application {
     }
   }
 
-  /** It is refused once there are rates, since it changes their layout. */
-  public static class Relaid extends Rates {
-    @Override
-    Table table() {
-      return Table.of("rates", Table.Layout.SMALL);
-    }
-  }
-
   /** Its table has a prefix. */
   public static class Queue extends Rates {
     @Override

@@ -1,9 +1,10 @@
 package io.tidemark.system.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.client.Events;
@@ -30,7 +31,8 @@ class UpgradedEventsIT {
   @TempDir Path folder;
 
   @Test
-  void aStreamStopsOnlyAtRowsFromBeforeATypeWasLeftOut(@TempDir Path scratch) throws Exception {
+  void aCursorFromBeforeTheLastDeploymentIsTooOldAndNamesWhereEventsBegin(@TempDir Path scratch)
+      throws Exception {
     String previous = "'" + PreviousRelease.THIRD.install(scratch).resolve("bin/tidemark") + "'";
     var shell = new Shell(folder);
     shell.ok(
@@ -38,29 +40,24 @@ class UpgradedEventsIT {
             .formatted(previous, Ports.find(3)));
     try (var cluster = new MixedCluster(shell, "prod")) {
       cluster.start(previous, NODE);
-      TxId told;
-      TxId beforeRemoval;
+      TxId early;
       TxId last;
       try (var admin = cluster.connect(cluster.inventory().admin(), List.of(NODE))) {
         cluster.run(previous, deployment(Rates.class));
-        told = fix(admin);
+        early = fix(admin);
         cluster.run(previous, deployment(Rates.Quiet.class));
-        beforeRemoval = fix(admin);
-        fix(admin);
-        cluster.run(previous, "app remove fixing");
-        cluster.run(previous, deployment(Rates.Quiet.class));
+        cluster.run(previous, deployment(Rates.class));
         last = fix(admin);
-        assertThat(
-                shell.run(previous + " " + deployment(Rates.Relaid.class) + " --dir prod").output())
-            .contains("its layout cannot change");
       }
       cluster.reinstall(NODE, "tidemark");
 
       try (var admin = cluster.connect(cluster.inventory().admin(), List.of(NODE))) {
-        assertThat(countEvents(admin, beforeRemoval, last)).isZero();
-        assertThat(countEvents(admin, told, last)).isZero();
-        assertThatThrownBy(() -> countEvents(admin, TxId.ZERO, last))
-            .hasMessageContainingAll("table rates", "after " + told);
+        var refusal =
+            catchThrowableOfType(TidemarkException.class, () -> countEvents(admin, early, last));
+        assertThat(refusal).returns(ErrorCode.TOO_OLD, TidemarkException::code);
+        TxId oldest = refusal.version().orElseThrow();
+        assertThat(oldest).isStrictlyBetween(early, last);
+        assertThat(countEvents(admin, oldest, fix(admin))).isEqualTo(2);
       }
     }
   }
@@ -70,7 +67,6 @@ class UpgradedEventsIT {
     return "app deploy rates.jar";
   }
 
-  @CanIgnoreReturnValue
   private static TxId fix(TidemarkClient admin) {
     return admin.write(Write.call("fix", "1.5")).id();
   }
