@@ -91,7 +91,7 @@ public final class ClientTransactions {
       requireReadable(catalog, caller, range.table(), range.keys().enclosingPrefix(), snapshot);
       try (Cursor rows = table.cursor(state, range.keys())) {
         while (rows.next()) {
-          context.step();
+          context.time().step();
           if (!keysRead.contains(new StoredKey(rows.key()))) {
             throw lost(context, new StoredKey(rows.key()));
           }

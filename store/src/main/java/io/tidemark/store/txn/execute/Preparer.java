@@ -276,12 +276,12 @@ public final class Preparer {
         new TransactionContext(
             catalogs, options, attempt, snapshot, newReadTimer(), PredictedWrites.NONE);
     context.findRightsIn(rights);
-    context.findReachIn(reach);
+    context.time().findReachIn(reach);
     context.findRetiredRowsIn(archive);
     context.checkKeysWith(keyCheck);
     try {
       Result result = perform(call, context, snapshot, RunningCall.Kind.QUERY);
-      context.requireInTime(context.finish());
+      context.time().requireInTime(context.finish());
       return result;
     } catch (Decline decline) {
       return new Result.Declined(decline.reason());
@@ -347,7 +347,7 @@ public final class Preparer {
     ReadWriteSet readWriteSet = context.readWriteSet();
     RunBytes flat =
         FlatRunWriter.local(headerOf(attempt, context, snapshot, ending), readWriteSet.accesses());
-    return new Prepared<>(attempt, snapshot, ending, readWriteSet, flat, context.runNanos());
+    return new Prepared<>(attempt, snapshot, ending, readWriteSet, flat, context.time().runNanos());
   }
 
   /** Returns false, and appends nothing, if the run would be of no use to the leader. */
@@ -359,8 +359,8 @@ public final class Preparer {
       ByteWriter out) {
     ReadWriteSet readWriteSet = context.readWriteSet();
     return readWriteSet.ranges().isEmpty()
-        && context.earliestMillis() == 0
-        && context.runNanos() <= RerunLimits.LAPSE_NANOS
+        && context.time().earliestMillis() == 0
+        && context.time().runNanos() <= RerunLimits.LAPSE_NANOS
         && WriteCodec.putRun(
             headerOf(attempt, context, snapshot, ending),
             readWriteSet.hasReads() ? attempt.request : null,
@@ -375,9 +375,9 @@ public final class Preparer {
     return new RunHeader(
         code,
         snapshot.version(),
-        context.expiryMillis(),
-        context.earliestMillis(),
-        context.runNanos(),
+        context.time().expiryMillis(),
+        context.time().earliestMillis(),
+        context.time().runNanos(),
         record == null
             ? new Envelope(attempt.millis, attempt.request.caller(), "", Bytes.EMPTY, 0)
             : record.envelope(),
@@ -402,7 +402,7 @@ public final class Preparer {
               : null;
       record = RequestRecord.of(attempt.request, attempt.millis, arguments);
       ending = execute(attempt, record, context, snapshot, reads);
-      context.requireInTime(context.finish());
+      context.time().requireInTime(context.finish());
     } catch (Throwable e) { // Whatever user code throws, a stack overflow too, harms only itself.
       var _ = context.finish();
       if (context.readWriteSet().wasStopped()) {

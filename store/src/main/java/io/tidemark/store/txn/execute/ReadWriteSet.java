@@ -40,6 +40,11 @@ import org.jspecify.annotations.Nullable;
  * the snapshot with the run's own writes on top, and makes the run depend on the versions it shows.
  */
 final class ReadWriteSet implements StoredReader {
+  /** Counts pieces of work, and throws once the run has taken too long. */
+  interface Progress {
+    void step();
+  }
+
   static final long MAX_READ_BYTES = 64L << 20;
 
   /** Of what a run read, it takes about this much along into the sequencer's queue. */
@@ -69,7 +74,7 @@ final class ReadWriteSet implements StoredReader {
   private final Snapshot snapshot;
   private final TimedReads reads;
   private final PredictedWrites predicted;
-  private final Runnable onProgress;
+  private final Progress onProgress;
   private final List<KeyAccess> accesses = new ArrayList<>(8);
 
   /** The keys that the run only writes. It need not wait for their values until it ends. */
@@ -102,7 +107,7 @@ final class ReadWriteSet implements StoredReader {
    * @param predicted the writes of the runs ahead of this one in a rerun, not yet sequenced
    * @param onProgress called for each row of a scan, so that a long one can be stopped
    */
-  ReadWriteSet(Snapshot snapshot, ReadTimer reads, PredictedWrites predicted, Runnable onProgress) {
+  ReadWriteSet(Snapshot snapshot, ReadTimer reads, PredictedWrites predicted, Progress onProgress) {
     this.snapshot = snapshot;
     this.reads = new TimedReads(snapshot, reads);
     this.predicted = predicted;
@@ -411,7 +416,7 @@ final class ReadWriteSet implements StoredReader {
       }
       @Nullable Versioned[] values = reads.readAll(keys);
       for (int i = 0; i < keys.length; i++) {
-        onProgress.run();
+        onProgress.step();
         noteFetched(deferred.get(from + i), values[i]);
       }
     }
@@ -546,7 +551,7 @@ final class ReadWriteSet implements StoredReader {
 
     @Override
     public boolean next() {
-      onProgress.run();
+      onProgress.step();
       exhausted = !rows.next();
       if (!exhausted) {
         last = rows.key();
