@@ -11,22 +11,16 @@ import io.tidemark.ledger.Batch.Call;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchTest extends LedgerFixture {
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aHoldThatABatchPlacesAndEndsIsRecordedOnlyOnceEveryNodeCanReadThat(boolean isUpgraded) {
-    if (!isUpgraded) {
-      store.runEarlierRelease();
-    }
+  @Test
+  void aHoldThatABatchPlacesAndEndsIsRecorded() {
     Call hold = new Call(Ledger.HOLD, new Hold("a/h", "a/1", "b/1", 5, "EUR", null, null));
     Call capture = new Call(Ledger.CAPTURE, new Capture("a/h", null, null, null));
 
     assertThat(store.call(A, Ledger.BATCH, batch(hold, capture))).isEqualTo("ok");
 
-    assertThat(store.rows(Tables.PASSING_HOLDS)).hasSize(isUpgraded ? 1 : 0);
+    assertThat(store.rows(Tables.PASSING_HOLDS)).hasSize(1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tidemark.consensus.role;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Epoch;
 import io.tidemark.consensus.Consensus;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
@@ -12,6 +13,7 @@ import io.tidemark.consensus.message.Message.Heartbeat;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Proofs;
 import io.tidemark.consensus.message.Route;
+import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogOptions;
@@ -77,10 +79,13 @@ class FollowerTest {
     return consensus;
   }
 
-  private static Heartbeat heartbeat(long term, long committed) {
+  /** A term that has jumped far is that of a recovery, which begins an epoch. */
+  private Heartbeat heartbeat(long term, long committed) {
+    var epoch = new Epoch(follower.ancestry().id(), term > RecoveryOrder.TERM_JUMP ? term : 0);
+    var proofs = new Proofs(epoch, null, List.of(), List.of(), null, List.of());
     var anchor = new Anchor(term - 1, new TxId(1, 5), 0);
     return new Heartbeat(
-        new Origin("b", 1), term, 0, committed, anchor, 0, 0, null, List.of(), Proofs.NONE);
+        new Origin("b", 1), term, 0, committed, anchor, 0, 0, null, List.of(), proofs);
   }
 
   private static final class Deaf implements Host {

@@ -94,7 +94,10 @@ public final class Upgrades {
       Deployment now = all.getOrDefault(name, Deployment.NEW);
       String listed = census.unanimous(name);
       // A first version does not wait for a voter that is down, as there is no other to run.
-      boolean counts = census.isComplete() || (census.isSettled() && !all.containsKey(name));
+      // One that was built in has rows already, and so waits as any later version does.
+      boolean counts =
+          census.isComplete()
+              || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed));
       if (listed != null && counts && !listed.equals(now.agreed())) {
         if (keepsOperatorsChoice(name, now, listed, state)) {
           return tx -> now.withAgreed(listed).store(name, tx);
@@ -182,6 +185,12 @@ public final class Upgrades {
     return deployment.versionsInUse().stream()
         .map(version -> StoredJars.find(state, version))
         .anyMatch(stored -> stored != null && stored.deployed());
+  }
+
+  private boolean wasBuiltIn(String application, @Nullable String version) {
+    ApplicationVersion code =
+        version == null ? null : catalogs.library().find(application, version);
+    return code != null && code.wasBuiltIn();
   }
 
   private UpgradeStep upgrade(String name, Deployment now, StoredTransaction tx) {
