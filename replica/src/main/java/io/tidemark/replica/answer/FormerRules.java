@@ -7,8 +7,8 @@ import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.rights.KeyCheck;
 import io.tidemark.store.rights.RuleReader;
-import io.tidemark.store.txn.execute.KeyCheck;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -22,6 +22,7 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.os.ContextLoader;
+import io.tidemark.store.rights.KeyCheck;
 import io.tidemark.store.rights.Rights;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;

@@ -15,6 +15,7 @@ import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.txn.flat.KeyAccess;
 import io.tidemark.store.txn.flat.KeyAccess.Dependence;
 import io.tidemark.store.txn.time.ReadTimer;
+import io.tidemark.store.txn.time.TimedReads;
 import io.tidemark.store.window.OverlayCursor;
 import io.tidemark.store.window.SettingsCache;
 import io.tidemark.store.window.Span;

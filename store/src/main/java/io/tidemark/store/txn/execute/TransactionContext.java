@@ -33,6 +33,7 @@ import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.StackRoom;
+import io.tidemark.store.rights.KeyCheck;
 import io.tidemark.store.rights.RuleReader;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;

@@ -1,4 +1,4 @@
-package io.tidemark.store.txn.execute;
+package io.tidemark.store.rights;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
