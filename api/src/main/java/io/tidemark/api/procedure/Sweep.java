@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * the rows that fall due soon, and calls the procedure for each when its time comes, as an operator
  * with the node's name. {@link Transaction#isSweep} tells such a call from a real operator's.
  *
- * <p>The walk gets a twentieth of one core, so in a large table a row that falls due soon after it
- * is written waits for the walk. The call may come twice, or after the row has changed: the
- * procedure must check for itself.
+ * <p>The walk gets a twentieth of one core, and more only while its calls leave their rows no
+ * longer due. So in a large table a row that falls due soon after it is written waits for the walk.
+ * The call may come twice, or after the row has changed: the procedure must check for itself.
  *
  * @param arguments makes the call's arguments from a row that is due
  */

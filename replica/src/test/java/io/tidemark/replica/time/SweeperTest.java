@@ -48,7 +48,8 @@ class SweeperTest {
 
   private final List<Write> sent = new ArrayList<>();
   private final Sweeper sweeper =
-      new Sweeper(new Principal("node", Role.OPERATOR), "app", sent::addAll, () -> {});
+      new Sweeper(
+          new Principal("node", Role.OPERATOR), "app", sent::addAll, new Sweeper.Listener() {});
 
   @BeforeEach
   void fill() {

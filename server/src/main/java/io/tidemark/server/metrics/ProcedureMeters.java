@@ -8,6 +8,7 @@ import io.prometheus.metrics.model.registry.Collector;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.store.watch.RunCounts;
 import io.tidemark.wire.v1.Traffic;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class ProcedureMeters {
   private record Calls(Counter all, Counter declined, Counter failed) {}
 
   private final MeterRegistry registry;
+  private final SweepRefusals sweepRefusals = new SweepRefusals(System::nanoTime);
   private final Map<String, Calls> calls = new ConcurrentHashMap<>();
   private final Map<String, RunCounts> runs = new ConcurrentHashMap<>();
   private final Map<String, Waits> waits =
@@ -60,6 +62,25 @@ public final class ProcedureMeters {
       counters.all().increment();
       counters.failed().increment(ran ? 1 : 0);
     }
+  }
+
+  /** Counts a sweep's call that was Committed. */
+  public void swept(String procedure, boolean declined) {
+    answered(procedure, declined);
+    sweepRefusals.committed(procedure);
+  }
+
+  /** Counts a sweep's call that was refused, and returns whether that was as a failure. */
+  public boolean sweepRefused(String procedure, TidemarkException reason) {
+    boolean failed = sweepRefusals.refused(procedure, reason);
+    Calls counters = callsOf(procedure);
+    counters.all().increment();
+    counters.failed().increment(failed ? 1 : 0);
+    return failed;
+  }
+
+  public List<String> sweepWarnings() {
+    return sweepRefusals.warnings();
   }
 
   /** Counts a write's wait from its arrival until it was Committed. */
@@ -107,7 +128,10 @@ public final class ProcedureMeters {
                 new Calls(
                     counter("calls", "Calls answered here", procedure),
                     counter("declines", "Calls that were declined", procedure),
-                    counter("failures", "Calls that threw or ran out of time", procedure)));
+                    counter(
+                        "failures",
+                        "Calls that threw or ran out of time, and refused sweeps",
+                        procedure)));
   }
 
   private Counter counter(String name, String description, String procedure) {

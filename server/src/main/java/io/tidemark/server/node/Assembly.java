@@ -214,7 +214,7 @@ final class Assembly implements AutoCloseable {
               TreeLimits.DEFAULT,
               BootClock::nowNanos);
       own(signingHost.start(receipts, meters, onFailure));
-      own(new Sweeping(config.name(), clock, store, catalog, replica, onFailure));
+      own(new Sweeping(config.name(), clock, store, catalog, replica, procedureMeters, onFailure));
       own(
           new Sealing(
               config,

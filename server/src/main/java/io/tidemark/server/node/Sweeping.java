@@ -10,6 +10,8 @@ import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.replica.time.Sweeper;
+import io.tidemark.server.metrics.ProcedureMeters;
+import io.tidemark.server.metrics.SweepRefusals;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,16 +33,14 @@ import org.slf4j.LoggerFactory;
  */
 final class Sweeping implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Sweeping.class);
-  private static final long BETWEEN_ROUNDS_NANOS = Duration.ofSeconds(1).toNanos();
-
-  /** After a page the thread rests this many times as long, so it takes 5% of a core at most. */
-  private static final int REST = 19;
+  private static final long BETWEEN_ROUNDS_NANOS = Sweeper.BETWEEN_ROUNDS.toNanos();
 
   private final Principal self;
   private final MajorityClock clock;
   private final Store store;
   private final Catalogs catalogs;
   private final ReplicaService replica;
+  private final ProcedureMeters meters;
   private final Consumer<Throwable> onFailure;
   private final DutyLoop starter;
   private final Map<String, OfApplication> started = new HashMap<>();
@@ -50,12 +51,14 @@ final class Sweeping implements AutoCloseable {
       Store store,
       Catalogs catalogs,
       ReplicaService replica,
+      ProcedureMeters meters,
       Consumer<Throwable> onFailure) {
     this.self = new Principal(self, Role.OPERATOR);
     this.clock = clock;
     this.store = store;
     this.catalogs = catalogs;
     this.replica = replica;
+    this.meters = meters;
     this.onFailure = onFailure;
     starter = new DutyLoop("sweeper-starter", this::startNew, onFailure);
     starter.start();
@@ -84,18 +87,39 @@ final class Sweeping implements AutoCloseable {
   }
 
   /** Runs the sweeps of whichever version is active, and keeps their pace. */
-  private final class OfApplication {
+  private final class OfApplication implements Sweeper.Listener {
     private final String name;
     private final DutyLoop loop;
     private final Sweeper sweeper;
     private final RateLimiter warnings = RateLimiter.create(1 / 60.0);
+    private final Map<String, RateLimiter> refusalLogs = new ConcurrentHashMap<>();
     private long restUntilNanos = BootClock.nowNanos();
 
     OfApplication(String name) {
       this.name = name;
       loop = new DutyLoop("sweeper", this::turn, onFailure);
-      sweeper = new Sweeper(self, name, replica::submit, loop::wake);
+      sweeper = new Sweeper(self, name, replica::submit, this);
       loop.start();
+    }
+
+    @Override
+    public void committed(String procedure, boolean declined) {
+      meters.swept(procedure, declined);
+    }
+
+    @Override
+    public void refused(String procedure, TidemarkException reason) {
+      if (meters.sweepRefused(procedure, reason)
+          && refusalLogs
+              .computeIfAbsent(procedure, _ -> RateLimiter.create(1 / 60.0))
+              .tryAcquire()) {
+        loop.execute(() -> LOG.warn("In {}, {}", name, SweepRefusals.describe(procedure, reason)));
+      }
+    }
+
+    @Override
+    public void pageAnswered() {
+      loop.wake();
     }
 
     private long turn() {
@@ -113,7 +137,10 @@ final class Sweeping implements AutoCloseable {
       }
       boolean more = step(Instant.ofEpochMilli(now.getAsLong()));
       long endNanos = BootClock.nowNanos();
-      long restNanos = more ? REST * (endNanos - startNanos) : BETWEEN_ROUNDS_NANOS;
+      long restNanos =
+          more
+              ? sweeper.restAfter(Duration.ofNanos(endNanos - startNanos)).toNanos()
+              : BETWEEN_ROUNDS_NANOS;
       restUntilNanos = endNanos + restNanos;
       return restNanos;
     }

@@ -50,7 +50,10 @@ final class NodeChores {
             node.machine().clock());
     sweeper =
         new Sweeper(
-            new Principal(node.machine().name(), Role.OPERATOR), "sim", this::expire, () -> {});
+            new Principal(node.machine().name(), Role.OPERATOR),
+            "sim",
+            this::expire,
+            new Sweeper.Listener() {});
     ticks = new Ticks(node.service(), store());
     repeat(15, 60, this::moveTail);
     repeat(50, 600, this::readRevocations);

@@ -189,6 +189,7 @@ public final class NodeStatuses {
             .setSigns(Attestor.signs(replicaStatus))
             .setVolumeEncrypted(isVolumeEncrypted)
             .addAllWarnings(warnings)
+            .addAllWarnings(sources.procedureMeters().sweepWarnings())
             .setIncarnation(node.incarnation())
             .setRehearsal(replicaStatus.terms().isRehearsal())
             .setRegion(node.self().region())

@@ -1,0 +1,26 @@
+# How fast a sweep may go
+
+## The problem
+
+An independent tester (a model) placed 9,000 holds with one expiry. They took 8 and 16 s to lapse, and of 200,000 about half were still open after 130 s. Holds are 12% of the traffic, which is 10,800 a second at the peak. A pause of 5 s in the middle of a step also stopped all lapses for 95 s.
+
+Each step was followed by a rest 19 times as long, whether it had searched in vain or sent 500 calls, and with no cap. Only one page of calls was in flight, so even without rests a commit of 50 ms allowed 10,000 a second.
+
+## Options
+
+None but the last was built.
+
+| Option | Why not |
+| --- | --- |
+| An index by expiry | Every hold pays two more writes, and each application would need its own |
+| Many holds in one call | It helps only the ledger, and one capture makes the whole call run again |
+| No rest while any row is due | A procedure that is refused, or that leaves its row due, would be called at full speed for ever |
+| **Work that gets done pays for the walk** | Chosen |
+
+## The choice
+
+When a page of calls has been answered, the sweeper reads one of its rows again. If that is no longer due, up to 2,500 calls may be in flight, at up to 100,000 a second, and each call pays for 20 rows of walking without rest. Otherwise the old pace holds, with the rest capped at a second. So the cost follows the work, and under a steady load the backlog stops growing when one row in twenty is due.
+
+With several pages in flight, a walk meets rows whose calls are on their way, so it remembers those. A walk whose notes overflowed starts again at once.
+
+`SweepPaceTest` counts this on a simulated clock, with steps of 3 ms and commits of 30 ms.
