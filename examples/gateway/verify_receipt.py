@@ -10,6 +10,7 @@ import hashlib
 import io
 import json
 import sys
+import uuid
 from pathlib import Path
 from typing import Any
 
@@ -89,26 +90,62 @@ def read_row(encoded: bytes, seqno: int | None = None) -> Json:
         return read_row(value.read(), original) | held_at
     row = {"txid": f"{term}.{seqno or int.from_bytes(key[-10:-2], 'big')}", "table": table.decode()}
     row["key"] = key.hex()
-    if table == b"l.pa" and value.read(1) == b"\2":
-        return row | read_payment(key, value)
+    if table in RECORDS and value.read(1) == b"\2":
+        banks = [bank.decode() for bank in key.split(b"\xff")[0].split(b"/")]
+        return row | read_origin(banks[0], value) | RECORDS[table](banks, value)
     return row | {"value": value.getvalue().hex()}
 
 
-def read_payment(key: bytes, value: io.BytesIO) -> Json:
-    def sized() -> bytes:
-        return value.read(value.read(1)[0])
+def read_origin(bank: str, value: io.BytesIO) -> Json:
+    origin = {"at_ms": read_number(value), "sender": read_name(value) or bank}
+    packed = value.read(value.read(1)[0])
+    if packed[0] == 0:
+        return origin | {"request_id": str(uuid.UUID(bytes=packed[1:]))}
+    try:
+        return origin | {"request_id": packed[1:].decode()}
+    except UnicodeDecodeError:
+        return origin | {"request_id_base64": base64.b64encode(packed[1:]).decode()}
 
-    payer, payee = (bank.decode() for bank in key.split(b"/")[:2])
-    at_ms, _sender, _request_id = read_number(value), sized(), sized()
+
+def read_payment(banks: list[str], value: io.BytesIO) -> Json:
     return {
-        "at_ms": at_ms,
-        "from": f"{payer}/{sized().decode()}",
-        "to": f"{payee}/{sized().decode()}",
+        "from": f"{banks[0]}/{read_name(value)}",
+        "to": f"{banks[1]}/{read_name(value)}",
         "amount": read_number(value),
-        "currency": sized().decode(),
-        "hold": sized().decode(),
+        "currency": read_name(value),
+        "hold": read_name(value),
         "message": value.read().decode(),
     }
+
+
+def read_netting(banks: list[str], value: io.BytesIO) -> Json:
+    return {
+        "currency": read_name(value),
+        "legs": [
+            {"account": f"{banks[0]}/{read_name(value)}", "amount": read_number(value)}
+            for _ in range(read_number(value))
+        ],
+        "message": value.read().decode(),
+    }
+
+
+def read_funding(banks: list[str], value: io.BytesIO) -> Json:
+    """An amount of zero marks an opening, whose balance follows."""
+    account, amount = f"{banks[0]}/{read_name(value)}", read_number(value)
+    return {
+        "account": account,
+        "opening": amount == 0,
+        "amount": amount or read_number(value),
+        "currency": read_name(value),
+        "reference": value.read().decode(),
+    }
+
+
+RECORDS = {b"l.pa": read_payment, b"l.ne": read_netting, b"l.fu": read_funding}
+
+
+def read_name(value: io.BytesIO) -> str:
+    return value.read(value.read(1)[0]).decode()
 
 
 def read_number(value: io.BytesIO) -> int:
