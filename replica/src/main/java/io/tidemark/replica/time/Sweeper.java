@@ -8,6 +8,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Sweep;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
@@ -102,6 +103,9 @@ public final class Sweeper {
   /** Whether the last page of calls did its work, judged by one of its rows. */
   private boolean makesProgress;
 
+  /** Whether it did not. Before the first page, neither is known. */
+  private boolean isStuck;
+
   private int rowsPaidFor;
   private int callsOfLastStep;
 
@@ -123,7 +127,7 @@ public final class Sweeper {
 
   /** The rest after a step that has left more to do. Its time may include a pause of the node. */
   public Duration restAfter(Duration step) {
-    return rowsPaidFor > 0
+    return rowsPaidFor > 0 || (callsOfLastStep > 0 && !isStuck)
         ? Comparators.max(Duration.ZERO, PER_CALL.multipliedBy(callsOfLastStep).minus(step))
         : Comparators.min(step.multipliedBy(REST), BETWEEN_ROUNDS);
   }
@@ -166,6 +170,7 @@ public final class Sweeper {
     pages.forEach(page -> page.forEach(row -> row.walk.called.remove(row.key)));
     for (List<Called> page : pages) {
       makesProgress = page.getFirst().walk.rowIfDue(committed, page.getFirst().key, now) == null;
+      isStuck = !makesProgress;
       rowsPaidFor =
           makesProgress
               ? Math.min(rowsPaidFor + ROWS_PER_CALL * page.size(), MOST_ROWS_PAID_FOR)
@@ -282,6 +287,15 @@ public final class Sweeper {
       return rows;
     }
 
+    /** A scan costs many times what a look-up does, but only a scan leaves out a retired row. */
+    private List<Row> rowsAt(Snapshot committed, Bytes key) {
+      if (sweep.table().layout() == Table.Layout.RECORD) {
+        return pageOf(committed, KeyRange.only(key));
+      }
+      Row row = committed.row(sweep.table(), key);
+      return row == null ? List.of() : List.of(row);
+    }
+
     private List<@Nullable Instant> timesOf(List<Row> page) {
       InBulk.Due due = InBulk.Due.of(sweep.due());
       List<@Nullable Instant> times = new ArrayList<>();
@@ -312,7 +326,7 @@ public final class Sweeper {
     }
 
     @Nullable Row rowIfDue(Snapshot committed, Bytes key, Instant now) {
-      for (Row row : pageOf(committed, KeyRange.only(key))) {
+      for (Row row : rowsAt(committed, key)) {
         Instant due = ask(sweep.due()::at, row);
         if (due != null && !due.isAfter(now)) {
           return row;

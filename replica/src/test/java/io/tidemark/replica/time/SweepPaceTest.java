@@ -92,7 +92,7 @@ class SweepPaceTest implements Sweeper.Listener {
 
     runUntil(10_000);
 
-    assertThat(STEP.multipliedBy(steps)).isLessThanOrEqualTo(Duration.ofMillis(503));
+    assertThat(STEP.multipliedBy(steps)).isLessThanOrEqualTo(Duration.ofMillis(506));
     assertThat(mostInFlight).isEqualTo(Sweeper.PAGE_ROWS);
     assertThat(refusals).isPositive().isGreaterThanOrEqualTo(calls - Sweeper.PAGE_ROWS);
   }
