@@ -24,3 +24,14 @@ When a page of calls has been answered, the sweeper reads one of its rows again.
 With several pages in flight, a walk meets rows whose calls are on their way, so it remembers those. A walk whose notes overflowed starts again at once.
 
 `SweepPaceTest` counts this on a simulated clock, with steps of 3 ms and commits of 30 ms.
+
+## Measured
+
+Three nodes on loopback shared a quiet 32-core machine, each with a 4 GiB heap. One bank placed 200,000 holds with one expiry in batches of 1,000. One client paid in a loop, with 5 ms between payments, and another polled the held amount. Each row is three runs.
+
+| Version | All lapsed after | Payments' p99 before; meanwhile |
+| --- | --- | --- |
+| The new pace | 11.5, 12.7 and 10.6 s | 8 to 9 ms; 18 to 19 |
+| And a look-up for each due row, with no rest after the first page | 2.9, 3.3 and 2.9 s | 7 to 8 ms; 21 to 27 |
+
+The guess that the pace was the only limit was wrong. A profile showed 70% of the sweeper's samples in reading each due row again, as a scan of one key. The rate is now about 90,000 a second between pauses of the walk, so the cap of 100,000 decides, and 2 s is out of its reach. A higher cap would cost payments more. Lapses beside 90,000 writes a second have been counted only on the simulated clock.
