@@ -557,7 +557,7 @@ paths:
           schema: {type: string}
       responses:
         "200":
-          description: The head. Until every node is upgraded there is none, and the reply is 404.
+          description: The head. A node that has none to give answers 404.
           headers:
             Tidemark-Head:
               description: The newest head, unsigned. On every reply, unless a shown head was not found.

@@ -46,6 +46,9 @@ The first step removed the ledger's switch and ran the ledger's tests with a pat
 The simulator plays an older release by giving the same code a lower protocol, with the one before as its oldest. So `UpgradeTest` can make a log of protocol 7 or 8, stop it, and start this release on it.
 `FrozenFormatsIT` pays on the real data of every release, and verifies that payment's receipt.
 
+Three planted bugs break the three parts of the rule. The one that lets data go first escaped three scenarios, since a leader normally records the protocol in the very step that gives it a lease.
+The check in `takesEntries` matters only when an unfinished change of members must end first, and the scenario now has one.
+
 ## Splitting `TransactionContext`
 
 It had 974 lines and 36 fields. The constraint was to allocate no more for a transaction.

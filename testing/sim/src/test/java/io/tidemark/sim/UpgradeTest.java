@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.consensus.Consensus;
+import io.tidemark.consensus.membership.MemberChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,22 +60,45 @@ class UpgradeTest {
 
   @ParameterizedTest
   @ValueSource(ints = {FIRST_PROTOCOL, HEADS_PROTOCOL})
-  void aStoppedOldClusterShutsItsReleaseOutBeforeAnyWriteThoughAMemberStaysAway(int protocol) {
+  void aStoppedOldClusterShutsItsReleaseOutThoughAMemberStaysAway(int protocol) {
     var old = new Scenario(Profile.reference(3), 1, protocol);
     TxId before = old.commit(old.leader());
     List<Machine> returning = old.allBut(old.leader());
     old.cluster.machines().forEach(Machine::kill);
 
     returning.forEach(machine -> machine.install(NEWEST_PROTOCOL));
-    Machine first = returning.getFirst();
-    old.await(
-        "a leader that would take a write",
-        () ->
-            returning.stream().anyMatch(each -> each.running().replica().consensus().canPropose()));
-
-    assertThat(old.leader().running().replica().membership().protocol()).isEqualTo(OLDEST_PROTOCOL);
     old.commit(old.leader());
-    assertThat(old.status(first, before).answer()).isEqualTo(TxStatus.COMMITTED);
+
+    assertThat(old.cluster.history().members().protocol()).isEqualTo(OLDEST_PROTOCOL);
+    assertThat(old.status(returning.getFirst(), before).answer()).isEqualTo(TxStatus.COMMITTED);
+  }
+
+  /** The change of members must end first, so the leader has a lease well before the mark. */
+  @Test
+  void aLeaderTakesNoWriteWhileAnUnfinishedRemovalHoldsUpShuttingAnOldReleaseOut() {
+    var old = new Scenario(Profile.reference(3), 1, HEADS_PROTOCOL);
+    Machine leader = old.leader();
+    Machine removed = old.allBut(leader).getFirst();
+    Machine follower = old.allBut(leader).getLast();
+    var removal = new MemberChange(MemberChange.Kind.REMOVE, removed.name());
+    assertThat(consensusOf(leader).change(removal)).isTrue();
+    old.await("the removal", () -> consensusOf(follower).membership().voters().size() == 2);
+    old.cluster.machines().forEach(Machine::kill);
+
+    List<Machine> staying = List.of(leader, follower);
+    staying.forEach(machine -> machine.install(NEWEST_PROTOCOL));
+    old.await(
+        "a write would be taken",
+        () -> staying.stream().anyMatch(each -> consensusOf(each).canPropose()));
+
+    assertThat(staying)
+        .filteredOn(each -> consensusOf(each).canPropose())
+        .singleElement()
+        .returns(NEWEST_PROTOCOL, each -> consensusOf(each).membership().protocol());
+  }
+
+  private static Consensus consensusOf(Machine machine) {
+    return machine.running().replica().consensus();
   }
 
   @Test
