@@ -3,6 +3,7 @@ package io.tidemark.server.app;
 import com.google.common.net.UrlEscapers;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.Unpooled;
+import java.io.BufferedInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,11 +37,49 @@ import org.jspecify.annotations.Nullable;
  */
 final class JarInMemory {
   private static final int PIECE_BYTES = 256 << 10;
+  private static final String UNKNOWN_TYPE = "content/unknown";
 
   record Entry(String realName, List<ByteBuffer> compressed, long size, CodeSource source) {
     InputStream open() {
-      return new InflaterInputStream(
-          new ByteBufInputStream(Unpooled.wrappedBuffer(compressed.toArray(ByteBuffer[]::new))));
+      return new EntryStream(
+          new ByteBufInputStream(Unpooled.wrappedBuffer(compressed.toArray(ByteBuffer[]::new))),
+          size);
+    }
+  }
+
+  /**
+   * Knows how much is left, and fills an array in one read. No stream has to, but those of the
+   * JDK's jars do, so code that relies on it passes its tests.
+   */
+  private static final class EntryStream extends InflaterInputStream {
+    private long leftBytes;
+
+    EntryStream(InputStream compressed, long size) {
+      super(compressed);
+      leftBytes = size;
+    }
+
+    @Override
+    public int available() {
+      return Math.clamp(leftBytes, 0, Integer.MAX_VALUE);
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) throws IOException {
+      int done = 0;
+      int last;
+      do {
+        last = super.read(into, offset + done, length - done);
+        done += Math.max(0, last);
+      } while (last > 0 && done < length);
+      leftBytes -= done;
+      return done > 0 ? done : last;
+    }
+
+    @Override
+    public void close() throws IOException {
+      leftBytes = 0;
+      super.close();
     }
   }
 
@@ -82,17 +121,19 @@ final class JarInMemory {
     modifiedMillis = file.toFile().lastModified();
     try (var jar = new JarFile(file.toFile(), true, ZipFile.OPEN_READ, Runtime.version())) {
       manifest = jar.getManifest();
-      for (JarEntry entry : jar.versionedStream().toList()) {
+      // A merged jar can repeat a name. Java reads the entry that a look-up finds.
+      for (String name : jar.versionedStream().map(JarEntry::getName).distinct().toList()) {
+        JarEntry entry = jar.getJarEntry(name);
         var checksum = new CRC32();
         // Only once it has been read are its signers known.
         List<ByteBuffer> compressed =
             pack(new CheckedInputStream(jar.getInputStream(entry), checksum));
         if (checksum.getValue() != entry.getCrc()) {
-          throw new IOException(entry.getName() + " in " + file + " is damaged");
+          throw new IOException(name + " in " + file + " is damaged");
         }
         var source = new CodeSource(url, entry.getCodeSigners());
         var kept = new Entry(entry.getRealName(), compressed, entry.getSize(), source);
-        entries.put(entry.getName(), kept);
+        entries.put(name, kept);
         entries.put(entry.getRealName(), kept);
       }
     }
@@ -157,7 +198,11 @@ final class JarInMemory {
     }
 
     @Override
-    public void connect() {}
+    public void connect() throws IOException {
+      if (getEntryName() != null) {
+        getInputStream().close();
+      }
+    }
 
     @Override
     public InputStream getInputStream() throws IOException {
@@ -166,6 +211,17 @@ final class JarInMemory {
         throw new FileNotFoundException(getURL().toString());
       }
       return entry.open();
+    }
+
+    @Override
+    public String getContentType() {
+      try (var in = new BufferedInputStream(getInputStream())) {
+        String type = guessContentTypeFromStream(in);
+        return Objects.requireNonNullElse(
+            type != null ? type : guessContentTypeFromName(getEntryName()), UNKNOWN_TYPE);
+      } catch (IOException _) {
+        return UNKNOWN_TYPE;
+      }
     }
 
     @Override
