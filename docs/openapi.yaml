@@ -701,14 +701,6 @@ paths:
         - {name: give_up, in: query, description: "The proved commits to lose, with commas between: the last missing ID in each term.", schema: {type: string}}
       responses: *done
 
-  /v1/archive/take-over:
-    post:
-      operationId: takeOverArchive
-      summary: Makes this restored cluster the one that writes to its parent's archive, and stops the parent. For administrators.
-      parameters:
-        - {name: old_nodes_stopped, in: query, description: "You vouch that the parent's nodes are off for good. Otherwise each must confirm that it has stopped.", schema: {type: boolean}}
-      responses: *done
-
   /v1/archive/waive:
     post:
       operationId: waiveArchive

@@ -122,7 +122,7 @@ public final class RemoteFounding {
       Restoration.awaitClock(
           restore.mark().term(),
           restore.node() + " was restored",
-          "empty its data folder, undo any take-over, and restore again");
+          "empty its data folder, and restore again");
     }
     return new FoundingOrder(any.lineage(), Membership.NEWEST_PROTOCOL, ids, restore);
   }

@@ -5,7 +5,6 @@ import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
-import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.ArchiveWaiveRequest;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.DigestReply;
@@ -162,21 +161,6 @@ public final class Admin {
                 Request.newBuilder().setArchiveSync(sync),
                 (reply, from) -> Wire.txId(reply.getArchiveSync().getThrough())),
             timeout));
-  }
-
-  /**
-   * Declares this restored cluster to be the real one. It then writes to its parent's archive, and
-   * the parent stops. It is refused unless each of the parent's nodes confirms that it has stopped.
-   * It can be repeated.
-   */
-  public String takeOverArchive() {
-    return takeOverArchive(false);
-  }
-
-  /** The same. With {@code true} you vouch that the parent's nodes are off for good. */
-  public String takeOverArchive(boolean areOldNodesStopped) {
-    var takeOver = ArchiveTakeOverRequest.newBuilder().setOldNodesStopped(areOldNodesStopped);
-    return command(Route.LEADER, Request.newBuilder().setArchiveTakeOver(takeOver));
   }
 
   /**

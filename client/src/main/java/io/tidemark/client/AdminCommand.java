@@ -11,17 +11,8 @@ import org.jspecify.annotations.Nullable;
 final class AdminCommand extends Query<String> {
   private @Nullable TidemarkException doubt;
 
-  /** A node keeps that until it has a majority, even after the caller has given up. */
-  private boolean hasSentTakeOver;
-
   AdminCommand(Route route, Request.Builder request) {
     super(route, request, (reply, from) -> reply.getAdmin().getMessage());
-  }
-
-  @Override
-  Request.Builder request() {
-    hasSentTakeOver = super.request().hasArchiveTakeOver();
-    return super.request();
   }
 
   @Override
@@ -34,10 +25,6 @@ final class AdminCommand extends Query<String> {
 
   @Override
   TidemarkException verdict(TidemarkException error) {
-    if (doubt == null && hasSentTakeOver && error.code() == ErrorCode.UNAVAILABLE) {
-      return new TidemarkException(
-          ErrorCode.UNKNOWN, "the take-over may still happen: " + error.getMessage());
-    }
     return doubt == null ? error : doubt;
   }
 }

@@ -4,21 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.Request;
 import org.junit.jupiter.api.Test;
 
 class AdminCommandTest {
-  @Test
-  void aTakeOverThatTimesOutIsNotCalledRefused() {
-    var takeOver = ArchiveTakeOverRequest.getDefaultInstance();
-    var command = new AdminCommand(Route.LEADER, Request.newBuilder().setArchiveTakeOver(takeOver));
-    assertThat(command.request().hasArchiveTakeOver()).isTrue();
-
-    assertThat(command.verdict(TidemarkException.unavailable("timed out")).code())
-        .isEqualTo(ErrorCode.UNKNOWN);
-  }
-
   @Test
   void aLaterRefusalDoesNotHideThatAnAttemptMayHaveHadAnEffect() {
     var command = new AdminCommand(Route.LEADER, Request.newBuilder());

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The verbs of the archive. */
@@ -23,27 +22,10 @@ import picocli.CommandLine.Option;
       ArchiveCommand.Sync.class,
       ArchiveCheck.class,
       ArchiveMoveCommand.class,
-      ArchiveCommand.TakeOver.class,
       ArchiveCommand.Waive.class
     })
 public final class ArchiveCommand {
   private record Done(String message) {}
-
-  @Command(
-      name = "take-over",
-      description =
-          "Declare a restored cluster to be the real one. It then writes to its parent's archive,"
-              + " later restores follow it, and the parent stops.")
-  static final class TakeOver extends ClientCommand {
-    @Mixin OldNodesOption oldNodes = new OldNodesOption();
-
-    @Override
-    protected Exit run() throws IOException {
-      var done = new Done(client().admin().takeOverArchive(oldNodes.areStopped));
-      print(done, done::message);
-      return Exit.OK;
-    }
-  }
 
   /** Any node may end up leading, so each one that answers is told. */
   @Command(

@@ -9,7 +9,6 @@ import io.tidemark.admin.UnreportedActs;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.replica.founding.FoundingOrder;
-import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,7 +31,6 @@ public final class FoundCommand implements Callable<Integer> {
 
   @Mixin FolderOption folder = new FolderOption();
   @Mixin AdminOption admin = new AdminOption();
-  @Mixin OldNodesOption oldNodes = new OldNodesOption();
 
   @Option(
       names = "--timeout",
@@ -40,31 +38,16 @@ public final class FoundCommand implements Callable<Integer> {
       description = "How long to wait for every node to answer (${DEFAULT-VALUE}).")
   double timeoutSeconds = 30;
 
-  @Option(
-      names = "--take-over",
-      description =
-          "This is the real restore, and no rehearsal. The new cluster then writes to the archive,"
-              + " later restores follow it, and the old cluster is told to stop.")
-  boolean takesOver;
-
   @Override
   public Integer call() throws IOException {
     if (!(timeoutSeconds > 0 && timeoutSeconds <= 1e6)) {
       throw new IllegalArgumentException(
           "--timeout must be above 0, and at most 1,000,000 seconds");
     }
-    oldNodes.requireOnlyIf(takesOver);
     Inventory inventory = folder.cluster();
     ClusterFolder cluster = ClusterFolder.open(folder.path());
-    if (takesOver
-        && (inventory.incarnation() == 0 || cluster.configs().getFirst().archive() == null)) {
-      throw new IllegalArgumentException(
-          "--take-over needs a cluster with an archive, made by 'tidemark init --from'");
-    }
     try (Nodes nodes = admin.connect(inventory)) {
       switch (new RemoteFounding(cluster, nodes, timeout()).run()) {
-        case RemoteFounding.AwaitsStart() when takesOver ->
-            throw new IllegalStateException("no node answers. Start them, and repeat the command");
         case RemoteFounding.AwaitsStart() ->
             System.out.println(
                 "No node answers. Their data folders on this machine hold the order already, so start"
@@ -81,18 +64,8 @@ public final class FoundCommand implements Callable<Integer> {
               "The cluster is founded", () -> new UnreportedActs(folder.path()).tryDeliver(nodes));
         }
       }
-      if (takesOver) {
-        Unfinished.after("The cluster is founded", () -> takeOver(nodes));
-      }
     }
     return 0;
-  }
-
-  private void takeOver(Nodes nodes) {
-    var request =
-        ArchiveTakeOverRequest.newBuilder().setOldNodesStopped(oldNodes.areStopped).build();
-    System.out.println(
-        nodes.stub(nodes.awaitLeader(), timeout()).archiveTakeOver(request).getMessage());
   }
 
   private Duration timeout() {

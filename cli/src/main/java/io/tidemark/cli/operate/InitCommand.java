@@ -184,7 +184,8 @@ public final class InitCommand implements Callable<Integer> {
           member.url().getHost());
     }
     if (from != null) {
-      System.out.printf("%nRun 'tidemark restore' on one of those machines before any starts.%n");
+      System.out.printf(
+          "%nRun 'tidemark restore', with --take-over or --rehearsal, on one of those machines before any starts.%n");
     }
     if (from != null && old.isEmpty() && !newAuthority) {
       System.out.printf(

@@ -6,7 +6,6 @@ import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.ForkNote;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.TxId;
 import io.tidemark.cli.user.SignatureOptions;
 import io.tidemark.cli.user.Text;
 import io.tidemark.log.disk.FileDisk;
@@ -14,9 +13,7 @@ import io.tidemark.replica.founding.FoundingOrder;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.AtOnce;
-import io.tidemark.server.archive.Heir;
-import io.tidemark.server.archive.ParentCluster;
-import io.tidemark.server.archive.SeenArchive;
+import io.tidemark.server.archive.Restorer;
 import io.tidemark.server.audit.ActsFile;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
@@ -32,16 +29,13 @@ import io.tidemark.store.history.Restore;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PrintWriter;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -60,8 +54,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     customSynopsis = {
-      "tidemark restore [--take-over] FILE CONFIG",
-      "   or: tidemark restore [--take-over] --archive URL [--to TXID|TIME] CONFIG"
+      "tidemark restore --take-over|--rehearsal FILE CONFIG",
+      "   or: tidemark restore --take-over|--rehearsal --archive URL [--to TXID|TIME] CONFIG"
     },
     description =
         "Load a backup, or the archive, into one node of a new cluster, made by init and not yet"
@@ -93,12 +87,7 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "Whose end or time is meant, if the restore says that it cannot tell.")
   @Nullable Long incarnation;
 
-  @Option(
-      names = "--given-up",
-      description = "The ID of --to may be one that a recovery gave up. Restore that history.")
-  boolean takesGivenUp;
-
-  @Mixin RestoreSuccession succession = new RestoreSuccession();
+  @Mixin RestoreFate fate = new RestoreFate();
   @Mixin BackupKeys keys = new BackupKeys();
   @Mixin SignatureOptions signatures = new SignatureOptions();
 
@@ -136,6 +125,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new CommandLine.ParameterException(
           command, "give either FILE CONFIG, or --archive URL [--to TXID|TIME] CONFIG");
     }
+    Restorer.Order wish = fate.order(archive);
     NodeConfig config = ConfigFile.read(files.getLast());
     requireItsMachine(config);
     if (ClusterFolder.wasFounded(files.getLast())) {
@@ -157,12 +147,14 @@ public final class RestoreCommand implements Callable<Integer> {
     LoopbackOrder order = LoopbackOrder.around(files.getLast());
     order.withdraw();
     try {
-      Hindsight archived = succession.check(files.getLast(), config, archive, signers(config));
+      var restorer = Restorer.of(wish, files.getLast(), config, command.getErr()::println);
+      Hindsight archived = restorer.survey(signers(config));
       Hindsight since = noted.plus(archived);
       Restoration done =
           archive == null
-              ? fromBackup(config, since, signers(config).knowingRevoked(archived.distrusted()))
-              : fromArchive(archive, config, since);
+              ? fromBackup(
+                  config, since, signers(config).knowingRevoked(archived.distrusted()), restorer)
+              : fromArchive(archive, config, since, restorer);
       String source = archive == null ? files.getFirst().toString() : archive.toString();
       new ActsFile(new FileDisk(config.data()))
           .leave(
@@ -174,9 +166,13 @@ public final class RestoreCommand implements Callable<Integer> {
                   "unsigned",
                   String.valueOf(signatures.takesUnsigned()),
                   "take_over",
-                  String.valueOf(succession.takesOver),
+                  String.valueOf(wish.takesOver()),
                   "old_nodes_stopped",
-                  String.valueOf(succession.oldNodes.areStopped)),
+                  String.valueOf(wish.areOldNodesStopped()),
+                  "give_up",
+                  Objects.toString(wish.giveUp(), ""),
+                  "given_up",
+                  String.valueOf(wish.takesGivenUp())),
               "restored through " + done.restored());
       String next =
           order.write(new FoundingOrder.Restore(config.name(), done.position(), done.parent()));
@@ -200,7 +196,8 @@ public final class RestoreCommand implements Callable<Integer> {
                 done.retired())
             .flush();
       }
-      command.getOut().append(succession.record(files.getLast(), config, archive, done)).flush();
+      restorer.outcome().lines().forEach(command.getOut()::println);
+      command.getOut().flush();
       return 0;
     } catch (EngineException e) {
       throw new IOException(e.getMessage(), e);
@@ -221,8 +218,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restoration fromBackup(NodeConfig config, Hindsight since, Signers signers)
-      throws IOException {
+  private Restoration fromBackup(
+      NodeConfig config, Hindsight since, Signers signers, Restorer restorer) throws IOException {
     keys.lookBeside(config.tls().ca());
     // A successor takes any cluster's backup of 0.1.0, which is what a forger would claim to have.
     boolean mustBeOwn =
@@ -242,7 +239,8 @@ public final class RestoreCommand implements Callable<Integer> {
             return count;
           }
         }) {
-      Restoration done = Restoration.run(new Restore(in, judge), config, since, withoutRetired);
+      Restoration done =
+          Restoration.run(new Restore(in, judge), config, since, withoutRetired, restorer);
       requireNonNull(spec).commandLine().getErr().println(Text.printable(judge.describe()));
       return done;
     } catch (FormatException e) {
@@ -250,7 +248,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private Restoration fromArchive(URI url, NodeConfig config, Hindsight since) throws IOException {
+  private Restoration fromArchive(URI url, NodeConfig config, Hindsight since, Restorer restorer)
+      throws IOException {
     ArchiveConfig own = config.archive();
     if (own == null || config.incarnation() == 0) {
       throw new IOException(
@@ -260,14 +259,8 @@ public final class RestoreCommand implements Callable<Integer> {
     Archive source = Archive.open(new ArchiveConfig(url, own.key()).url(), own.key(), config);
     try (var _ = source.store();
         var helpers = Executors.newCachedThreadPool()) {
-      ArchiveRestore restore = plan(source.checkedBy(signers(config)));
-      PrintWriter err = requireNonNull(spec).commandLine().getErr();
-      if (!takesGivenUp) {
-        succession.compareHistories(restore.end(), Heir.of(config, own), err);
-      }
-      if (to == null) {
-        succession.compareEnds(restore.end(), Heir.of(config, own), incarnation, err);
-      }
+      ArchiveRestore restore = restorer.plan(source.checkedBy(signers(config)), to, incarnation);
+      restorer.judge(restore.preview());
       if (retiresDamaged) {
         restore.goWithoutLostRecord();
       }
@@ -280,58 +273,13 @@ public final class RestoreCommand implements Callable<Integer> {
                   engine,
                   config.data().resolve("restored-state"),
                   AtOnce.withinHeap(helpers),
-                  progress()));
+                  progress()),
+          restorer);
     }
   }
 
   private Signers signers(NodeConfig config) throws IOException {
     return signatures.signers(Optional.of(config.tls().ca()));
-  }
-
-  private ArchiveRestore plan(Archive source) throws IOException {
-    if (to == null) {
-      ArchiveRestore restore = until(source, Long.MAX_VALUE);
-      restore.requireEndAtOrAfter(
-          SeenArchive.ofParent(files.getLast()).map(SeenArchive::reached).orElse(TxId.ZERO));
-      judgeEnd(restore);
-      return restore;
-    }
-    if (to.matches("[0-9.]+")) {
-      TxId id = TxId.parse(to);
-      return takesGivenUp
-          ? ArchiveRestore.toEvenIfGivenUp(source, id)
-          : ArchiveRestore.to(source, id);
-    }
-    try {
-      var restore = until(source, OffsetDateTime.parse(to).toInstant().toEpochMilli());
-      restore.requireLogPastTheTime();
-      return restore;
-    } catch (DateTimeParseException e) {
-      throw new IllegalArgumentException(
-          "--to takes an ID such as 2.451, or a time with its zone such as 2027-03-01T17:00:00Z",
-          e);
-    }
-  }
-
-  /** An archive cannot show that it has lost its end, so this says what else is known of that. */
-  private void judgeEnd(ArchiveRestore restore) throws IOException {
-    ParentCluster parent = ParentCluster.beside(files.getLast());
-    parent.requireItsEpochAt(restore.end());
-    PrintWriter err = requireNonNull(spec).commandLine().getErr();
-    long millis = restore.latestMillis();
-    if (millis > 0) {
-      err.printf(
-              "The archive's last transaction is dated %s. Whatever the old cluster committed later is not restored.%n",
-              Instant.ofEpochMilli(millis))
-          .flush();
-    }
-    parent.lossAfter(restore.end()).ifPresent(loss -> err.println("Warning: " + loss));
-  }
-
-  private ArchiveRestore until(Archive source, long millis) throws IOException {
-    return incarnation == null
-        ? ArchiveRestore.to(source, millis)
-        : ArchiveRestore.to(source, incarnation, millis);
   }
 
   private Consumer<String> progress() {

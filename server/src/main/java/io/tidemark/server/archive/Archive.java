@@ -467,15 +467,6 @@ public record Archive(
         && !revocation.getKey().asUtf8().startsWith(Revocations.NAME_PREFIX);
   }
 
-  /** Whether it has the revocation with this key, and not merely from a restore. */
-  boolean distrusts(String rowKey) throws IOException {
-    try {
-      return !isARestoresOwn(rowIn(contentOf(revocationName(Bytes.utf8(rowKey)))));
-    } catch (NoSuchFileException _) {
-      return false;
-    }
-  }
-
   String revocationName(Bytes rowKey) {
     return revocationFolder() + key.nameOf(rowKey.array());
   }

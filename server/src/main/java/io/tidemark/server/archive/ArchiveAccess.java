@@ -126,8 +126,7 @@ final class ArchiveAccess {
     if (archive.incarnation() > 0 && exists && !self.hasArchived()) {
       return new Decision(
           Use.READS,
-          "this cluster archives nothing: it was restored, and only reads its parent's archive."
-              + " Unless it is a rehearsal, run 'tidemark archive take-over'");
+          "this cluster archives nothing: it was restored, and only reads its parent's archive");
     }
     throw notThere();
   }

@@ -1,10 +1,10 @@
 package io.tidemark.server.archive;
 
-import com.google.common.collect.Comparators;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.Batches;
+import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineException;
@@ -20,20 +20,10 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** Rebuilds the state at an ID or a time: the newest copy before it, and then the log. */
 public final class ArchiveRestore {
   private static final int READ_BYTES = 8 << 20;
-
-  /** The archive has an ID only in a history that a recovery gave up. */
-  private static final class GivenUpException extends IOException {
-    private static final long serialVersionUID = 1;
-
-    GivenUpException(String message) {
-      super(message);
-    }
-  }
 
   private final Archive archive;
   private final ArchivedLog log;
@@ -69,23 +59,13 @@ public final class ArchiveRestore {
           archive.in(last).lastReadableChunk().map(LogChunk::terms).orElse(restore.terms);
       Epochs.Recovery recovery = epochs.thatGaveUp(part, id, kept).orElse(null);
       if (recovery != null) {
-        throw new GivenUpException(
+        throw new IOException(
             ("the archive has %s only in the history that was given up by the recovery of term %d. To"
                     + " restore that history all the same, add --given-up")
                 .formatted(id, recovery.term()));
       }
     }
     return restore;
-  }
-
-  /** Whether a place shows that a recovery gave an ID up. One that lacks the ID does not. */
-  public static boolean showsGivenUp(Archive place, TxId id) {
-    try {
-      var _ = to(place, id);
-      return false;
-    } catch (IOException e) {
-      return e instanceof GivenUpException;
-    }
   }
 
   /** To a Committed ID, in whichever history has it. */
@@ -253,24 +233,14 @@ public final class ArchiveRestore {
     }
   }
 
-  /**
-   * The last ID that a place has of an incarnation, after any recoveries, or {@link TxId#ZERO}.
-   *
-   * @param incarnation null for the latest that has any log there
-   */
-  public static TxId endIn(Archive place, @Nullable Long incarnation) throws IOException {
-    Succession succession = Succession.of(place);
-    TxId end = TxId.ZERO;
-    for (long each : incarnation == null ? place.incarnations() : List.of(incarnation)) {
-      Optional<LogChunk> last = succession.lastPartOf(each).lastReadableChunk();
-      end = Comparators.max(end, last.map(LogChunk::end).orElse(TxId.ZERO));
-    }
-    return end;
-  }
-
   /** The last ID that it may restore. */
   public TxId end() {
     return new TxId(terms.termAt(lastSeqno), lastSeqno);
+  }
+
+  /** Where it will end, found without loading anything. The load has the last word. */
+  public Restoration.Point preview() throws IOException {
+    return TimeCut.find(log, terms, lastSeqno, lastMillis);
   }
 
   /** The latest date through there, or 0 if the archive shows none. */

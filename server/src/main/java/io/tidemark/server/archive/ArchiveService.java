@@ -6,7 +6,6 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
-import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
@@ -34,13 +33,12 @@ public interface ArchiveService extends AutoCloseable {
       LogReader log,
       HeadSigner signer,
       Peers peers,
-      Revocations revocations,
       LongSupplier clock)
       throws IOException {
     ArchiveConfig archive = config.archive();
     return archive == null
         ? NoArchive.of(log, peers.dismissals())
-        : new LiveArchive(config, archive, engine, log, signer, peers, revocations, clock);
+        : new LiveArchive(config, archive, engine, log, signer, peers, clock);
   }
 
   /**
@@ -71,9 +69,6 @@ public interface ArchiveService extends AutoCloseable {
    * is restarted. Returns what was done, in words.
    */
   String waive();
-
-  /** Makes this restored cluster the one that writes to the archive, which stops its parent. */
-  CompletableFuture<String> takeOver(boolean areOldNodesStopped);
 
   /** The committed log from as far back as this node or the archive has it. */
   default LogReader log(Supplier<TermHistory> terms) {

@@ -73,8 +73,6 @@ final class ArchiveWatch {
   private volatile boolean isWaived;
   private volatile boolean isDeclaredReal;
 
-  private volatile boolean hasNotedStop;
-
   /** A place that has never shown the take-over may be a copy, and cannot show its undoing. */
   private boolean isOnlyTold;
 
@@ -98,7 +96,6 @@ final class ArchiveWatch {
         noted
             .ifSound()
             .orElse(new StopNote("another history had the archive at the last look", ""));
-    hasNotedStop = !noted.isAbsent();
     isOnlyTold = note.url.equals(StopNote.NO_PLACE);
     isStoppedElsewhere = !isOnlyTold && !note.url.isEmpty() && !note.url.equals(this.url);
     if (!noted.isAbsent()) {
@@ -135,7 +132,6 @@ final class ArchiveWatch {
       if (decision.use() == Use.STOPS) {
         note(new StopNote(decision.reason(), url));
       } else {
-        hasNotedStop = false;
         stopNote.delete();
       }
     } catch (IOException | RuntimeException e) {
@@ -155,14 +151,8 @@ final class ArchiveWatch {
     dismissal.set(new Look(Use.STOPS, without(State.TAKEN_OVER, reason), clock.getAsLong()));
   }
 
-  /** Whether this node would still be stopped after a restart. */
-  boolean hasNotedStop() {
-    return hasNotedStop;
-  }
-
   private void note(StopNote note) {
     stopNote.tryUpdate(note);
-    hasNotedStop = !stopNote.read().isAbsent();
   }
 
   /** Notes a dismissal on the disk, and says whether it is still fresh. */

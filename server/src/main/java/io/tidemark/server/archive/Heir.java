@@ -52,35 +52,25 @@ public record Heir(Places places, URI url) {
 
   /** Where the parent's archive is now, after any moves. It throws unless the archive is there. */
   public URI findParent(URI lastKnown) throws IOException {
+    return findParent(lastKnown, _ -> {});
+  }
+
+  /** Is told of each place on the way that has something of the cluster. */
+  interface Trail {
+    void passes(URI place) throws IOException;
+  }
+
+  URI findParent(URI lastKnown, Trail trail) throws IOException {
     Set<URI> passed = new HashSet<>();
     for (URI place = lastKnown; passed.add(place); ) {
       Optional<URI> next = visit(place, archive -> Succession.of(archive).parentsNextPlace());
+      trail.passes(place);
       if (next.isEmpty()) {
         return place;
       }
       place = next.get();
     }
     throw new IOException("the archive's moves lead in a circle, through " + passed);
-  }
-
-  /**
-   * Where to record the take-over of a restore from this source. If an earlier successor has left
-   * it for an archive of its own, only the source has the older history, and only that other place
-   * can stop that successor.
-   */
-  public URI placeToSucceed(URI source) throws IOException {
-    if (!visit(source, archive -> Succession.of(archive).leadsToASuccessor())) {
-      return source;
-    }
-    try {
-      return findParent(source);
-    } catch (IOException e) {
-      throw new IOException(
-          ("another restore has taken %s over, and its archive cannot be read (%s). If that is lost,"
-                  + " restore without --take-over, and then run 'tidemark archive take-over --old-nodes-stopped'")
-              .formatted(source, e.getMessage()),
-          e);
-    }
   }
 
   /**

@@ -19,7 +19,6 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
-import io.tidemark.replica.answer.Revocations;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Report;
@@ -92,7 +91,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private static final int TWINNED_BYTES_PER_SECOND = 16 << 20;
   private static final String PARENT_JOB = "telling the old cluster of the take-over";
   private static final String SUCCESSOR_JOB = "looking for a take-over in its new place";
-  private static final String INHERITING_JOB = "reading the old cluster's revocations";
   private static final String KEYS_JOB = "reading its keys";
   private static final String KEY_QUESTION = "key ";
   private static final String PLACE_JOB = "comparing its place with the other nodes'";
@@ -156,7 +154,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       LogReader log,
       HeadSigner signer,
       Peers peers,
-      Revocations inForce,
       LongSupplier clock)
       throws IOException {
     this.config = config;
@@ -193,7 +190,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       }
     }
     jobs = jobsOf(cycle.writer());
-    takeOvers = new TakeOvers(config, settings, archive, watch, peers, inForce, wake::release);
+    takeOvers = new TakeOvers(config, settings, watch, peers, wake::release);
     tokens = peers.openCalls(Topic.ARCHIVE, (_, question) -> answer(question));
   }
 
@@ -236,7 +233,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     threads.execute(() -> repeat(SURVEY_JOB, this::survey, new Semaphore(0)));
     threads.execute(
         () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
-    threads.execute(() -> repeat(INHERITING_JOB, this::inheritRevocations, new Semaphore(0)));
     threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
     threads.execute(() -> repeat(MOVE_JOB, this::findLeftBehind, new Semaphore(0)));
     threads.execute(() -> repeat(TWINS_JOB, this::copyLoneObjects, new Semaphore(0)));
@@ -304,14 +300,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private Duration lookForSuccessor() {
     takeOvers.lookWhereItMoved();
     return IDLE_PAUSE;
-  }
-
-  private Duration inheritRevocations() throws IOException {
-    if (!watch.allows(Use.WRITES)) {
-      return BUSY_PAUSE;
-    }
-    takeOvers.inheritRevocations(replicaStatus().terms().incarnation().term());
-    return REVOCATIONS_PAUSE;
   }
 
   private Duration takeState() throws IOException {
@@ -487,21 +475,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     }
     LOG.warn("An administrator has let this node go on without the archive");
     return config.name() + " goes on without the archive, until it reaches it or is restarted";
-  }
-
-  @Override
-  public CompletableFuture<String> takeOver(boolean areOldNodesStopped) {
-    ReplicaStatus replicaStatus = replicaStatus();
-    replicaStatus.requireServing();
-    if (config.incarnation() == 0) {
-      throw TidemarkException.badRequest(
-          "only a cluster that was made by 'tidemark init --from' can take an archive over");
-    }
-    TxId mark = replicaStatus.terms().incarnation();
-    var restored = new TxId(replicaStatus.terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
-    return CompletableFuture.supplyAsync(
-            () -> takeOvers.takeOver(mark.term(), restored, areOldNodesStopped), threads)
-        .whenComplete((_, _) -> wake.release());
   }
 
   @Override

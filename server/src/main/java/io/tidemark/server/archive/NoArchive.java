@@ -61,11 +61,6 @@ record NoArchive(LogReader local, AtomicReference<ArchiveEvidence> heard)
   }
 
   @Override
-  public CompletableFuture<String> takeOver(boolean areOldNodesStopped) {
-    throw none();
-  }
-
-  @Override
   public LogReader log(Supplier<TermHistory> terms, Reading reading) {
     if (reading.archiveOnly()) {
       throw none();

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * What a cluster's folder knew of it when {@code init --from} made a successor. It lies beside the
@@ -39,26 +38,5 @@ public record ParentCluster(
 
   public void writeBeside(Path nodesFile) throws IOException {
     Files.write(nodesFile.resolveSibling(FILE), Json.write(this).array());
-  }
-
-  /** Refuses an archive that ends here, if it never heard of the cluster's last recovery. */
-  public void requireItsEpochAt(TxId archivesEnd) throws IOException {
-    if (archivesEnd.term() < recoveryTerm) {
-      throw new IOException(
-          ("the old cluster was recovered in term %d, and this archive ends before that, at %s. It"
-                  + " lacks all that was Committed since, and may hold what the recovery gave up. Give"
-                  + " --to the last ID to keep")
-              .formatted(recoveryTerm, archivesEnd));
-    }
-  }
-
-  /** What is known to be lost with an archive that ends here. */
-  public Optional<String> lossAfter(TxId archivesEnd) {
-    return committed.compareTo(archivesEnd) <= 0
-        ? Optional.empty()
-        : Optional.of(
-            ("The old cluster had Committed through at least %s, so the transactions after %s are LOST."
-                    + " If an old node or a newer copy of the archive is left, restore from that instead.")
-                .formatted(committed, archivesEnd));
   }
 }

@@ -25,8 +25,7 @@ import java.util.stream.LongStream;
  */
 public final class Succession {
   /** The restore that began an incarnation, and was then declared to be the real cluster. */
-  private record TakeOver(
-      long incarnation, long firstTerm, TxId restored, ArchiveIdentity.Entry record) {
+  record TakeOver(long incarnation, long firstTerm, TxId restored, ArchiveIdentity.Entry record) {
     static TakeOver of(ArchiveIdentity.Entry record) {
       String[] parts = record.value().split("-", 2);
       return new TakeOver(
@@ -60,6 +59,10 @@ public final class Succession {
   /** Reads the chain. */
   public static Succession of(Archive archive) throws IOException {
     return new Succession(archive, ArchiveIdentity.read(archive));
+  }
+
+  List<TakeOver> takeOvers() {
+    return chain;
   }
 
   /** Whether the place has nothing of this cluster. */
@@ -175,11 +178,6 @@ public final class Succession {
         .contains(
             new ArchiveIdentity.Entry(
                 archive.incarnation(), Kind.DECLARED, Long.toString(firstTerm)));
-  }
-
-  /** Whether an incarnation was founded or declared real, and has not just begun an archive. */
-  boolean isKnownToBeReal(long incarnation) {
-    return incarnation == 0 || identity.first(Kind.DECLARED, incarnation).isPresent();
   }
 
   /** The last incarnation but the archive's own that has taken it over, or else 0. */

@@ -5,12 +5,15 @@ import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.Batches;
+import io.tidemark.server.transfer.Restoration.Point;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.engine.Engine;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Finds where a restore to a time ends: before the first entry that is dated later. Dates never
@@ -18,6 +21,8 @@ import java.util.List;
  */
 final class TimeCut {
   private static final int READ_BYTES = 8 << 20;
+  private static final int SEARCH_BYTES = 64 << 10;
+  private static final int MOST_UNDATED = 1000;
 
   private final BatchReader reader = new BatchReader();
   private final long lastMillis;
@@ -34,6 +39,73 @@ final class TimeCut {
                 .formatted(state.version()));
       }
       isInOrder = latestMillis > 0;
+    }
+  }
+
+  /** An entry and its date. */
+  private record Dated(LogEntry entry, long millis) {}
+
+  /**
+   * Searches the log by halves for the last ID at or before both limits, and refuses a time before
+   * the history's first date. Log that the archive lacks counts as early.
+   */
+  static Point find(ArchivedLog log, TermHistory terms, long lastSeqno, long lastMillis)
+      throws IOException {
+    long cut = lastSeqno;
+    long millis = 0;
+    long firstLateMillis = 0;
+    // For an ID only its date is sought, so older log need not be at hand.
+    long low = lastMillis == Long.MAX_VALUE ? Math.max(0, lastSeqno - MOST_UNDATED) : 0;
+    for (long high = lastSeqno; low < high; ) {
+      long middle = low + (high - low) / 2;
+      Dated next = firstDatedAfter(middle, log, terms, high).orElse(null);
+      if (next == null) {
+        // Most often the history ends with entries that have no date, such as an election's.
+        boolean isMissing = entriesIfWhole(middle, log, terms).isEmpty();
+        low = isMissing ? middle + 1 : low;
+        high = isMissing ? high : middle;
+      } else if (next.millis <= lastMillis) {
+        millis = next.millis;
+        low = next.entry.lastSeqno();
+      } else {
+        cut = next.entry.firstSeqno() - 1;
+        firstLateMillis = next.millis;
+        high = middle;
+      }
+    }
+    if (low == 0 && firstLateMillis > 0) {
+      throw new IOException(
+          "that time is before the cluster's first transaction, which is dated "
+              + Instant.ofEpochMilli(firstLateMillis));
+    }
+    return new Point(new TxId(terms.termAt(cut), cut), terms.truncateAfter(cut), millis);
+  }
+
+  private static Optional<Dated> firstDatedAfter(
+      long seqno, ArchivedLog log, TermHistory terms, long limit) throws IOException {
+    var reader = new BatchReader();
+    for (long after = seqno; after < limit; ) {
+      List<LogEntry> entries = entriesIfWhole(after, log, terms);
+      if (entries.isEmpty()) {
+        break;
+      }
+      for (LogEntry entry : entries) {
+        long millis = reader.open(Batches.of(entry)).wallMillis();
+        if (entry.firstSeqno() <= limit && millis > 0) {
+          return Optional.of(new Dated(entry, millis));
+        }
+        after = entry.lastSeqno();
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<LogEntry> entriesIfWhole(long seqno, ArchivedLog log, TermHistory terms)
+      throws IOException {
+    try {
+      return log.read(terms, seqno, SEARCH_BYTES);
+    } catch (DamagedObjectException _) {
+      return List.of(); // The load says so, if it needs that chunk.
     }
   }
 

@@ -180,7 +180,6 @@ final class Assembly implements AutoCloseable {
                   storage.log().reader(),
                   signer,
                   peers,
-                  revocations,
                   BootClock::nowNanos));
       var core = new CoreThread(peers.loop(), onFailure);
       var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());

@@ -1,13 +1,9 @@
 package io.tidemark.server.peer;
 
-import com.google.common.hash.Hashing;
 import io.tidemark.api.history.Head;
-import io.tidemark.log.NodeId;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.wire.v1.Peer.Greeting;
-import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +19,6 @@ public final class Dismissals {
   private volatile BiConsumer<Head, Identity> onRecovery = (_, _) -> {};
   private volatile Consumer<String> onTakeOver = _ -> {};
   private volatile boolean hasTakenOver;
-  private volatile Consumer<Greeting.Builder> stopReport = _ -> {};
 
   Dismissals(long incarnation) {
     this.incarnation = incarnation;
@@ -45,28 +40,8 @@ public final class Dismissals {
     hasTakenOver = isSo;
   }
 
-  /** Has each greeting say whether this node's disk notes a stop, and which machines it knows. */
-  public void report(BooleanSupplier isStopped, Supplier<Set<NodeId>> machines) {
-    stopReport =
-        greeting -> {
-          Set<NodeId> known = machines.get();
-          String all =
-              known.stream()
-                  .map(each -> each.name() + "/" + each.generation())
-                  .sorted()
-                  .toList()
-                  .toString();
-          greeting
-              .setStopped(isStopped.getAsBoolean())
-              .setMembers((int) known.stream().map(NodeId::name).distinct().count())
-              .setMachines(Hashing.sha256().hashUnencodedChars(all).asLong());
-        };
-  }
-
   Greeting.Builder toAnyNode() {
-    var greeting = Greeting.newBuilder().setIncarnation(incarnation).setTookOver(hasTakenOver);
-    stopReport.accept(greeting);
-    return greeting;
+    return Greeting.newBuilder().setIncarnation(incarnation).setTookOver(hasTakenOver);
   }
 
   Greeting toRevokedNode() {

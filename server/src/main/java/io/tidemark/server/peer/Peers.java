@@ -16,7 +16,6 @@ import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
-import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
@@ -28,8 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -44,9 +41,6 @@ import org.slf4j.LoggerFactory;
  * block.
  */
 public final class Peers implements AutoCloseable {
-  /** Who was found at an address, by its certificate, and what it answered. */
-  public record Greeted(Identity node, Greeting answer) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
   private static final int MAX_HANDSHAKES = 512;
 
@@ -172,32 +166,20 @@ public final class Peers implements AutoCloseable {
     return authenticator.dismissals();
   }
 
-  /**
-   * Greets whichever node is at an address, and hangs up. The future has its answer, which is
-   * always a refusal.
-   *
-   * @param dismisses whether to say that this cluster has replaced the earlier ones
-   */
-  public CompletableFuture<Greeted> greet(Address address, boolean dismisses) {
+  /** Tells whichever node is at an address that this cluster has replaced the earlier ones. */
+  public void dismiss(Address address) {
     var request =
         authenticator.greeting(Lane.CONTROL.name(), 0).toBuilder()
             .setRefusal("it has only come to greet")
-            .setTookOver(dismisses)
+            .setTookOver(true)
             .build();
-    return sockets
-        .connect(address)
-        .thenCompose(
-            channel ->
-                Handshake.begin(channel, tls.toPeers(), authenticator, request, (_, _) -> {}))
-        .thenAccept(Connection::close)
-        .handle(
-            (_, failure) -> {
-              if (failure != null
-                  && failure.getCause() instanceof Handshake.RefusedException refusal) {
-                return new Greeted(refusal.peer, refusal.greeting);
-              }
-              throw new CompletionException(failure);
-            });
+    var _ =
+        sockets
+            .connect(address)
+            .thenCompose(
+                channel ->
+                    Handshake.begin(channel, tls.toPeers(), authenticator, request, (_, _) -> {}))
+            .thenAccept(Connection::close);
   }
 
   /** Whether a message to {@code peer} on this lane would be sent now. */

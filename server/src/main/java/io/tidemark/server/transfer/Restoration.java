@@ -8,6 +8,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.HistoryId;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.DataFolder;
@@ -70,6 +71,28 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
   }
 
   /**
+   * Where a restored history ends.
+   *
+   * @param terms empty for a backup of 0.1.0
+   * @param millis the date there, or 0 if that is not known
+   */
+  public record Point(TxId id, TermHistory terms, long millis) {}
+
+  /** Decides whether a restored cluster is the real one. Either method refuses by throwing. */
+  public interface Fate {
+    /** Is asked before anything is changed. */
+    void judge(Point point) throws IOException;
+
+    /** Is asked after the load, and before the node can start. Returns where its log begins. */
+    LogPosition settle(Point point, LogPosition start) throws IOException;
+  }
+
+  /** The step between the load and the end of a restore. */
+  private interface Settling {
+    LogPosition settle(Point loaded, LogPosition start) throws IOException;
+  }
+
+  /**
    * What has become known since the restored point, and holds in the new cluster all the same.
    *
    * @param revoked rows of the table of revocations
@@ -122,12 +145,18 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
    * @param withoutRetired whether to go on even if this cluster can never read its retired rows
    */
   public static Restoration run(
-      Restore backup, NodeConfig config, Hindsight since, boolean withoutRetired)
+      Restore backup, NodeConfig config, Hindsight since, boolean withoutRetired, Fate fate)
       throws IOException {
     requireOnePast(backup, config);
     if (backup.cluster().equals(config.cluster())) {
-      requireSuccessor(config, backup.version().term());
+      requireSuccessor(config.incarnation(), backup.version().term());
     }
+    TermHistory stored =
+        backup
+            .terms()
+            .map(terms -> TermHistory.decode(ByteBuffer.wrap(terms.array())))
+            .orElse(TermHistory.EMPTY);
+    fate.judge(new Point(backup.version(), stored, 0));
     long term = firstTerm(config, Math.max(backup.version().term(), since.highestTerm()));
     Loader loader =
         engine -> {
@@ -143,17 +172,13 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
                         + " with --new-authority if you need one; or give --without-retired")
                     .formatted(retired, backup.cluster()));
           }
-          return backup
-              .terms()
-              .map(terms -> TermHistory.decode(ByteBuffer.wrap(terms.array())))
-              .map(
-                  terms ->
-                      backup.cluster().equals(config.cluster())
-                          ? terms
-                          : Ancestry.withStoredIds(terms, backup.cluster()))
-              .orElse(TermHistory.EMPTY);
+          return backup.terms().isEmpty() || backup.cluster().equals(config.cluster())
+              ? stored
+              : Ancestry.withStoredIds(stored, backup.cluster());
         };
-    Restoration done = run(config, term, since, loader);
+    Settling settling =
+        (loaded, start) -> fate.settle(new Point(backup.version(), stored, loaded.millis()), start);
+    Restoration done = load(config, term, since, loader, settling);
     return new Restoration(backup.version(), done.position(), done.retired(), done.parent());
   }
 
@@ -180,7 +205,13 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
   }
 
   /** Restores whatever the loader supplies, and resumes in {@code term}. */
-  public static Restoration run(NodeConfig config, long term, Hindsight since, Loader loader)
+  public static Restoration run(
+      NodeConfig config, long term, Hindsight since, Loader loader, Fate fate) throws IOException {
+    return load(config, term, since, loader, fate::settle);
+  }
+
+  private static Restoration load(
+      NodeConfig config, long term, Hindsight since, Loader loader, Settling settling)
       throws IOException {
     requireUnrevokedMembers(config, since.revoked()::containsKey);
     try (var data = DataFolder.openToRestore(config.data(), config.lineage(), config.name())) {
@@ -188,7 +219,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
       Folders.deleteTree(data.logLinksPath());
       Folders.deleteTree(data.logPath());
       var options = EngineOptions.DEFAULT.withMemoryBytes(Memory.given().engineBytes(config));
-      TxId restored;
+      Point restored;
       TxId retired;
       LogPosition start;
       try (var engine = RocksEngine.open(data.enginePath(), options)) {
@@ -198,7 +229,9 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
           requireUnrevokedMembers(config, isRevoked);
           requireNoneInDoubt(Maps.filterKeys(since.doubtful(), key -> !isRevoked.test(key)));
         }
-        restored = engine.position();
+        try (Snapshot state = Snapshot.of(engine.view())) {
+          restored = new Point(engine.position(), terms, LedgerTime.latestMillis(state));
+        }
         Optional<Horizon> horizon = horizonPastLostFiles(engine);
         start =
             resume(engine, terms, term, since.revoked(), horizon).knowingOfFork(since.forkedTerm());
@@ -210,11 +243,12 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
         }
         retired = retiredIn(engine);
       }
+      start = settling.settle(restored, start);
       startLog(data, start);
       data.finishRestore();
       var parent = Ancestry.of(start.terms(), config.cluster()).parent();
       return new Restoration(
-          restored, start.id(), retired, parent.map(Ancestry.Ancestor::id).orElse(null));
+          restored.id(), start.id(), retired, parent.map(Ancestry.Ancestor::id).orElse(null));
     }
   }
 
@@ -341,8 +375,8 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
   }
 
   /** Refuses an incarnation that was made before one of the same cluster reached this term. */
-  public static void requireSuccessor(NodeConfig config, long term) throws IOException {
-    if (config.incarnation() <= term) {
+  public static void requireSuccessor(long incarnation, long term) throws IOException {
+    if (incarnation <= term) {
       throw new IOException(
           "that state, or the archive, is of this same cluster or a later one, whose history it would"
               + " fork. Make a new cluster with 'tidemark init --from'; or, if this node has only"

@@ -1,11 +1,8 @@
 package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
@@ -13,7 +10,6 @@ import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.history.SignedHead;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.archive.ArchiveAccess.Self;
@@ -23,22 +19,15 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.identity.CertificateAuthority;
-import io.tidemark.server.identity.Identity;
-import io.tidemark.server.peer.Peers.Greeted;
-import io.tidemark.server.transfer.Restoration.Hindsight;
 import io.tidemark.store.engine.MemoryEngine;
-import io.tidemark.wire.v1.Peer.Greeting;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -374,25 +363,6 @@ class ArchiveAccessTest {
     }
     watch.look(FOUNDED, TxId.ZERO);
     assertThat(watch.evidence().state()).isEqualTo(State.REACHED);
-    assertThat(watch.hasNotedStop()).isFalse();
-  }
-
-  @Test
-  void aParentThatIsCutOffFromEverythingIsNotReplaced() throws IOException {
-    found();
-    ArchiveWatch reached = watch(archive);
-    OldNodes.Greeter network =
-        (address, dismisses) ->
-            address.host().equals("a")
-                ? greet(reached, 3, dismisses)
-                : CompletableFuture.failedFuture(new IOException("refused"));
-
-    assertThatThrownBy(
-            () ->
-                oldNodes("a:1", "b:1", "c:1")
-                    .requireAllAnswer(Succession.of(successors), RESTORED_AT, network))
-        .hasMessageContainingAll("[b:1, c:1] do not confirm", "--old-nodes-stopped");
-    assertThat(reached.evidence().state()).isEqualTo(State.REACHED);
   }
 
   /** It sees what it would see if only the bucket were down. */
@@ -412,82 +382,15 @@ class ArchiveAccessTest {
   }
 
   @Test
-  void aParentInReachHasNotedItsStopBeforeItIsReplaced() throws IOException {
-    found();
-    ArchiveWatch watch = watch(archive);
-
-    var greetings = new AtomicInteger();
-    OldNodes.Greeter slowToNote =
-        (_, dismisses) -> greet(watch, 1, dismisses && greetings.incrementAndGet() > 1);
-
-    oldNodes("a:1").stop(List.of(Address.parse("a:1")), slowToNote);
-
-    assertThat(watch(archive).evidence().state()).isEqualTo(State.TAKEN_OVER);
-  }
-
-  @Test
   void nodesThatTheFolderDoesNotListAreNotTakenForStopped() throws IOException {
     found();
-    ArchiveWatch watch = watch(archive);
     Succession succession = Succession.of(successors);
-    OldNodes.Greeter grown = (_, dismisses) -> greet(watch, 3, dismisses);
-    OldNodes.Greeter ofAnEarlierRelease = (_, _) -> answerOf("a", Greeting.getDefaultInstance());
-
-    for (OldNodes.Greeter network : List.of(grown, ofAnEarlierRelease)) {
-      assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(succession, RESTORED_AT, network))
-          .hasMessageContaining("do not confirm");
-    }
-    assertThatThrownBy(() -> oldNodes().requireAllAnswer(succession, RESTORED_AT, grown))
-        .hasMessageContaining("does not list");
-    var rehearsal = new ParentCluster(7, List.of("a:1"), TxId.ZERO, 0);
-    assertThatThrownBy(
-            () ->
-                new OldNodes(rehearsal, List.of()).requireAllAnswer(succession, RESTORED_AT, grown))
+    assertThatThrownBy(() -> oldNodes().requireNoneCanRun(succession))
         .hasMessageContaining("does not list");
     succession.takeOver(RESTORED_AT, CUT, RESTORED_AT);
     Succession sibling = Succession.of(archive.in(2 * RESTORED_AT));
-    assertThatThrownBy(() -> oldNodes("a:1").requireAllAnswer(sibling, RESTORED_AT, grown))
+    assertThatThrownBy(() -> oldNodes("127.0.0.1:1").requireNoneCanRun(sibling))
         .hasMessageContaining("does not list");
-  }
-
-  @Test
-  void aReplacedMachineDoesNotAnswerForItsReplacement() {
-    assertThat(refusalBeside("replaced:1", "aware:1")).hasMessageContaining("do not agree");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"serial-of-replaced-2", "name/replaced-2"})
-  void norIfEveryMachineWasReplaced(String revoked) throws IOException {
-    archive.putRevocation(Bytes.utf8("serial-of-replaced-1"), Hindsight.BY_RESTORE);
-    assertThat(refusalBeside("replaced:1", "replaced:2")).isNull();
-
-    archive.putRevocation(Bytes.utf8(revoked), Bytes.utf8("admin"));
-
-    assertThat(refusalBeside("replaced:1", "replaced:2"))
-        .as("the refusal")
-        .hasMessageContaining("[replaced-2] are revoked");
-  }
-
-  @Test
-  @KnownIssue(
-      value = "replaced machines pass for the old cluster, if the archive lacks their revocations",
-      failsWith = "the refusal")
-  void norIfTheArchiveHasMissedThat() {
-    assertThat(refusalBeside("replaced:1", "replaced:2")).as("the refusal").isNotNull();
-  }
-
-  private Throwable refusalBeside(String... peers) {
-    OldNodes.Greeter network =
-        (address, _) ->
-            answerOf(
-                address.host() + "-" + address.port(),
-                Greeting.newBuilder()
-                    .setStopped(false)
-                    .setMembers(2)
-                    .setMachines(address.host().equals("aware") ? 2 : 1)
-                    .build());
-    return catchThrowable(
-        () -> oldNodes(peers).requireAllAnswer(Succession.of(successors), RESTORED_AT, network));
   }
 
   @Test
@@ -508,23 +411,6 @@ class ArchiveAccessTest {
             .map(Address::parse)
             .map(peer -> new NodeConfig.Member("east-1", "east", peer, peer.httpsUrl()))
             .toList());
-  }
-
-  /** An old node answers at once, and looks at its archive afterwards. */
-  private static CompletableFuture<Greeted> greet(
-      ArchiveWatch node, int members, boolean dismisses) {
-    if (dismisses) {
-      node.dismiss("taken over");
-    }
-    var answer = Greeting.newBuilder().setStopped(node.hasNotedStop()).setMembers(members);
-    assertThatCode(() -> node.look(FOUNDED, TxId.ZERO)).doesNotThrowAnyException();
-    return answerOf("a", answer.build());
-  }
-
-  static CompletableFuture<Greeted> answerOf(String name, Greeting answer) {
-    var node =
-        new Identity("c", new Principal(name, Role.NODE), "serial-of-" + name, Instant.MAX, 0);
-    return CompletableFuture.completedFuture(new Greeted(node, answer));
   }
 
   @Test

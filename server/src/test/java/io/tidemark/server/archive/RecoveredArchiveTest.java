@@ -66,9 +66,13 @@ class RecoveredArchiveTest {
     TxId lost = commit(old);
     commit(recovered());
 
-    assertThat(ArchiveRestore.showsGivenUp(archive, lost)).isTrue();
-    assertThat(ArchiveRestore.showsGivenUp(archive, cut)).isFalse();
-    assertThat(ArchiveRestore.showsGivenUp(archive, new TxId(lost.term(), 1_000_000))).isFalse();
+    var known = RestoreGate.Evidence.in(archive, "it");
+    assertThat(gateAt(lost, known).revived()).isNotNull();
+    assertThat(gateAt(cut, known).revived()).isNull();
+  }
+
+  private RestoreGate gateAt(TxId id, RestoreGate.Evidence known) throws IOException {
+    return RestoreGate.judge(ArchiveRestore.toEvenIfGivenUp(archive, id).preview(), List.of(known));
   }
 
   @Test
@@ -133,12 +137,12 @@ class RecoveredArchiveTest {
     ArchivedCluster kept = recovered();
     var folder = new ParentCluster(0, List.of(), kept.committed.position(), kept.term);
     TxId givenUp = ArchiveRestore.to(archive, Long.MAX_VALUE).end();
-    assertThatThrownBy(() -> folder.requireItsEpochAt(givenUp))
-        .hasMessageContaining("was recovered");
+    var known = RestoreGate.Evidence.inFolder(folder, null);
+    assertThat(gateAt(givenUp, known).revived()).isNotNull();
 
-    commit(kept);
+    TxId end = commit(kept);
 
-    folder.requireItsEpochAt(ArchiveRestore.to(archive, Long.MAX_VALUE).end());
+    assertThat(gateAt(end, known).findings(end)).isEmpty();
   }
 
   @Test

@@ -66,7 +66,6 @@ class DismissalsTest {
     Set<String> heard = ConcurrentHashMap.newKeySet();
     Dismissals old = network.start("old").dismissals();
     old.onTakeOver(heard::add);
-    old.report(() -> !heard.isEmpty(), Set::of);
     var oldAddress = network.addresses.remove("old");
     network.addresses.put("new", newAddress);
     Peers successor = network.start(network.config("new").withHistory(7, null));
@@ -75,12 +74,12 @@ class DismissalsTest {
     var pace = RateLimiter.create(1);
     await(
         "the old node has heard",
-        () ->
-            pace.tryAcquire()
-                && successor
-                    .greet(oldAddress, true)
-                    .handle((found, _) -> found != null && found.answer().getStopped())
-                    .join());
+        () -> {
+          if (pace.tryAcquire()) {
+            successor.dismiss(oldAddress);
+          }
+          return !heard.isEmpty();
+        });
     assertThat(heard).singleElement().asString().contains("taken over by incarnation 7");
   }
 }

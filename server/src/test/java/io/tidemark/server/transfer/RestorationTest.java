@@ -8,6 +8,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.TestNetwork;
@@ -59,12 +60,25 @@ class RestorationTest {
     return out.toByteArray();
   }
 
+  /** The gate has tests of its own. */
+  private static final Restoration.Fate UNJUDGED =
+      new Restoration.Fate() {
+        @Override
+        public void judge(Restoration.Point point) {}
+
+        @Override
+        public LogPosition settle(Restoration.Point point, LogPosition start) {
+          return start;
+        }
+      };
+
   private Restoration restore(byte[] bytes, String node) throws IOException {
     return Restoration.run(
         new Restore(new ByteArrayInputStream(bytes)),
         network.certified(node),
         Hindsight.NONE,
-        false);
+        false,
+        UNJUDGED);
   }
 
   @Test
@@ -115,7 +129,8 @@ class RestorationTest {
     assertThatThrownBy(() -> restore(lacking, "n1")).hasMessageContaining("--without-retired");
     var in = new ByteArrayInputStream(lacking);
     assertThat(
-            Restoration.run(new Restore(in), network.certified("n1"), Hindsight.NONE, true)
+            Restoration.run(
+                    new Restore(in), network.certified("n1"), Hindsight.NONE, true, UNJUDGED)
                 .retired())
         .isEqualTo(retired);
   }
@@ -127,14 +142,19 @@ class RestorationTest {
       assertThatThrownBy(
               () ->
                   Restoration.run(
-                      new Restore(foreign), successorOf("c1"), Hindsight.NONE, withoutRetired))
+                      new Restore(foreign),
+                      successorOf("c1"),
+                      Hindsight.NONE,
+                      withoutRetired,
+                      UNJUDGED))
           .hasMessageContainingAll("of cluster c0", "continues cluster c1", "without --from");
     }
     assertThat(network.config("n1").data()).doesNotExist();
 
     var own = new ByteArrayInputStream(backup);
     assertThat(
-            Restoration.run(new Restore(own), successorOf("c0"), Hindsight.NONE, false).restored())
+            Restoration.run(new Restore(own), successorOf("c0"), Hindsight.NONE, false, UNJUDGED)
+                .restored())
         .isEqualTo(new TxId(7, 20));
   }
 
@@ -143,7 +163,8 @@ class RestorationTest {
     NodeConfig early = successorOf("c0").withHistory(System.currentTimeMillis() + 3_600_000, null);
     var in = new ByteArrayInputStream(backup);
 
-    assertThatThrownBy(() -> Restoration.run(new Restore(in), early, Hindsight.NONE, false))
+    assertThatThrownBy(
+            () -> Restoration.run(new Restore(in), early, Hindsight.NONE, false, UNJUDGED))
         .hasMessageContaining("Set the wrong clock right");
     assertThat(early.data()).doesNotExist();
   }
@@ -197,7 +218,8 @@ class RestorationTest {
                     new Restore(in),
                     network.certified("n1"),
                     new Hindsight(Map.of(key, key), 0, 0),
-                    false))
+                    false,
+                    UNJUDGED))
         .hasMessageContaining("n2 was revoked by name");
 
     assertThatThrownBy(() -> restore(backupThatRevokes(key), "n1"))
@@ -213,11 +235,11 @@ class RestorationTest {
     assertThatThrownBy(
             () ->
                 Restoration.run(
-                    new Restore(new ByteArrayInputStream(backup)), node, archived, false))
+                    new Restore(new ByteArrayInputStream(backup)), node, archived, false, UNJUDGED))
         .hasMessageContaining("revokes name/south (in c/revoked/00), which");
 
     var later = new Restore(new ByteArrayInputStream(backupThatRevokes(key)));
-    assertThat(Restoration.run(later, node, archived, false).restored().seqno()).isOne();
+    assertThat(Restoration.run(later, node, archived, false, UNJUDGED).restored().seqno()).isOne();
     assertThat(new Hindsight(Map.of(key, key), 0, 0).plus(archived).doubtful()).isEmpty();
   }
 
@@ -238,7 +260,8 @@ class RestorationTest {
     NodeConfig next = network.certified("n2").withData(network.config("n1").data());
     assertThatThrownBy(() -> new Machine(next)).hasMessageContaining("empty it");
 
-    Restoration.run(new Restore(new ByteArrayInputStream(backup)), next, Hindsight.NONE, false);
+    Restoration.run(
+        new Restore(new ByteArrayInputStream(backup)), next, Hindsight.NONE, false, UNJUDGED);
 
     try (var restored = new Machine(next)) {
       assertThat(restored.digest().keys()).isEqualTo(20);

@@ -18,7 +18,6 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ArchiveSyncReply;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
-import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.ArchiveWaiveRequest;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
@@ -217,11 +216,6 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   @Override
   public void archiveSync(ArchiveSyncRequest request, StreamObserver<ArchiveSyncReply> reply) {
     unary(Request.newBuilder().setArchiveSync(request), Reply::getArchiveSync, reply);
-  }
-
-  @Override
-  public void archiveTakeOver(ArchiveTakeOverRequest request, StreamObserver<AdminReply> reply) {
-    unary(Request.newBuilder().setArchiveTakeOver(request), Reply::getAdmin, reply);
   }
 
   @Override

@@ -62,7 +62,6 @@ public final class ShownHeads {
           CHANGE_MEMBER,
           REVOKE,
           REPORT_ACT,
-          ARCHIVE_TAKE_OVER,
           ARCHIVE_WAIVE ->
           false;
       default -> !request.getDespiteHeads();

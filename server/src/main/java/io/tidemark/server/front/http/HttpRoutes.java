@@ -16,7 +16,6 @@ import io.tidemark.server.app.ApplicationNames;
 import io.tidemark.server.front.request.RequestIdHeader;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
-import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.ArchiveWaiveRequest;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.Call;
@@ -347,14 +346,10 @@ final class HttpRoutes {
   private Request.Builder archive(Request.Builder request) {
     return switch (target.segment()) {
       case "sync" -> request.setArchiveSync(archiveSync());
-      case "take-over" ->
-          request.setArchiveTakeOver(
-              ArchiveTakeOverRequest.newBuilder()
-                  .setOldNodesStopped(target.flag("old_nodes_stopped")));
       case "waive" -> request.setArchiveWaive(ArchiveWaiveRequest.getDefaultInstance());
       default ->
           throw new TidemarkException(
-              ErrorCode.NOT_FOUND, "POST /v1/archive has only /sync, /take-over and /waive");
+              ErrorCode.NOT_FOUND, "POST /v1/archive has only /sync and /waive");
     };
   }
 

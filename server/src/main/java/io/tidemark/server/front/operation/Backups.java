@@ -17,7 +17,6 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ArchiveSyncReply;
 import io.tidemark.wire.v1.ArchiveSyncRequest;
-import io.tidemark.wire.v1.ArchiveTakeOverRequest;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import java.nio.ByteBuffer;
@@ -77,13 +76,6 @@ final class Backups {
     return through
         .thenCompose(sources.archive()::sync)
         .thenApply(id -> ArchiveSyncReply.newBuilder().setThrough(Wire.version(id)).build());
-  }
-
-  /** A cluster that has no majority itself must not stop its parent. */
-  CompletableFuture<AdminReply> takeOverArchive(ArchiveTakeOverRequest request) {
-    return allCommitted()
-        .thenCompose(_ -> sources.archive().takeOver(request.getOldNodesStopped()))
-        .thenApply(done -> AdminReply.newBuilder().setMessage(done).build());
   }
 
   AdminReply waiveArchive() {

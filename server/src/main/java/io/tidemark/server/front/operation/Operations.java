@@ -298,10 +298,6 @@ public final class Operations {
         requireAdmin(caller);
         yield backups.syncArchive(request.getArchiveSync()).thenApply(reply::setArchiveSync);
       }
-      case ARCHIVE_TAKE_OVER -> {
-        requireAdmin(caller);
-        yield backups.takeOverArchive(request.getArchiveTakeOver()).thenApply(reply::setAdmin);
-      }
       case ARCHIVE_WAIVE -> {
         requireAdmin(caller);
         yield CompletableFuture.completedFuture(reply.setAdmin(backups.waiveArchive()));

@@ -42,7 +42,6 @@ final class EveryCall {
           "ChangeMember",
           "Revoke",
           "ReportAct",
-          "ArchiveTakeOver",
           "ArchiveWaive");
 
   private EveryCall() {}

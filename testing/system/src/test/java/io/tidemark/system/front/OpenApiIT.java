@@ -44,7 +44,7 @@ class OpenApiIT {
    * are checked instead.
    */
   private static final Set<String> REFUSED =
-      Set.of("syncArchive", "takeOverArchive", "waiveArchive", "scanIndex", "notarise");
+      Set.of("syncArchive", "waiveArchive", "scanIndex", "notarise");
 
   /** The server routes events by an application's name, so its source does not spell this out. */
   private static final String EVENTS = "GET /v1/ledger";

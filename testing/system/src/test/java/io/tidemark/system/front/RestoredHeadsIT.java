@@ -8,6 +8,7 @@ import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.system.operate.Shell;
+import io.tidemark.system.operate.TakeOver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -45,7 +46,7 @@ class RestoredHeadsIT {
       String lost = put("live", "late").split(" ", 2)[0];
 
       shell.ok("tidemark init --dir copy --from live copy=127.0.0.1:" + Ports.find(3));
-      shell.ok("tidemark restore saved copy/copy-1/node.toml");
+      TakeOver.acceptingLosses(shell, "tidemark restore saved copy/copy-1/node.toml");
       try (var _ = shell.start("tidemark start copy/copy-1/node.toml")) {
         awaitWrites("copy");
         assertThat(shell.ok("tidemark tx --dir copy --heads early " + kept))
@@ -109,7 +110,8 @@ class RestoredHeadsIT {
     shell.ok(
         "tidemark init --dir %s --from live %s copy=127.0.0.1:%d"
             .formatted(cluster, initOptions, Ports.find(3)));
-    shell.ok("tidemark restore %s saved %s/copy-1/node.toml".formatted(restoreOptions, cluster));
+    TakeOver.acceptingLosses(
+        shell, "tidemark restore %s saved %s/copy-1/node.toml".formatted(restoreOptions, cluster));
     try (var _ = shell.start("tidemark start %s/copy-1/node.toml".formatted(cluster))) {
       awaitWrites(cluster);
       assertThat(curl(cluster, "", "/v1/tx/" + id).text("error")).as(cluster).isEqualTo("LOST");

@@ -32,7 +32,7 @@ class ArchiveOwnerIT {
   }
 
   @Test
-  void aRehearsalLeavesTheArchiveAloneUntilItTakesOverAndStopsItsParent() throws IOException {
+  void aRehearsalLeavesTheArchiveAloneAndATakeOverStopsTheParent() throws IOException {
     try (var parent = options(1).archive(url("archive"), null).start()) {
       String node = parent.file().names().getFirst();
       shell.ok("tidemark put --dir old notes k real");
@@ -44,7 +44,8 @@ class ArchiveOwnerIT {
           "tidemark init --dir new --from old --memory 256MiB east=127.0.0.1:" + Ports.find(3));
       assertThat(
               shell.ok(
-                  "tidemark restore --archive %s new/east-1/node.toml".formatted(url("archive"))))
+                  "tidemark restore --rehearsal --archive %s new/east-1/node.toml"
+                      .formatted(url("archive"))))
           .contains("archive nothing");
       try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
         shell.eventually("tidemark status --dir new --json", WRITABLE);
@@ -53,35 +54,41 @@ class ArchiveOwnerIT {
         shell.ok("tidemark cert revoke --dir new --name south");
         shell.failsInTheEnd("tidemark archive sync --dir new --wait", "archives nothing");
         assertThat(shell.ok("tidemark status --dir new")).contains("archives nothing");
-        assertThat(shell.run("tidemark archive take-over --dir new --timeout 100").output())
-            .as("beside a silent parent")
-            .contains("is refused", "--old-nodes-stopped");
         assertThat(shell.ok(CHECKSUMS)).isEqualTo(before);
-
-        parent.start(List.of(node));
-        shell.ok("tidemark archive take-over --dir new --timeout 100");
-        shell.ok("tidemark archive sync --dir new");
-        shell.eventually("tidemark status --dir old", "taken over");
-        assertThat(shell.run("tidemark put --dir old --timeout 2 notes k late").exitCode())
-            .isNotZero();
-        assertThat(shell.run("tidemark archive move --dir old --lost " + url("stale")).output())
-            .contains("gets no other archive");
+        shell.ok("tidemark backup --dir new rehearsed");
       }
 
-      // The manual's way to undo a take-over.
-      long incarnation = Inventory.read(folder.resolve("new")).incarnation();
-      shell.ok("sh -c 'rm -r archive/*/*%d archive/*/identity/*%1$d-*'".formatted(incarnation));
+      shell.ok("tidemark init --dir real --from old east=127.0.0.1:" + Ports.find(3));
+      String restore = "tidemark restore real/east-1/node.toml ";
+      assertThat(shell.run(restore + "rehearsed").output()).contains("either --take-over");
+      assertThat(shell.run(restore + "rehearsed --take-over --old-nodes-stopped").output())
+          .contains("of a rehearsal");
+      assertThat(shell.run(restore + "--take-over --archive " + url("archive")).output())
+          .as("beside a silent parent")
+          .contains("is refused", "--old-nodes-stopped");
+      assertThat(shell.ok(CHECKSUMS)).isEqualTo(before);
+
+      parent.start(List.of(node));
+      shell.ok("tidemark archive sync --dir old");
+      TakeOver.acceptingLosses(shell, restore + "--archive " + url("archive"));
+      shell.eventually("tidemark status --dir old", "taken over");
+      assertThat(shell.run("tidemark put --dir old --timeout 2 notes k late").exitCode())
+          .isNotZero();
+      assertThat(shell.run("tidemark archive move --dir old --lost " + url("stale")).output())
+          .contains("gets no other archive");
+
+      // The manual's way to withdraw the take-over by a cluster that has never run.
+      long incarnation = Inventory.read(folder.resolve("real")).incarnation();
+      shell.ok("sh -c 'rm archive/*/identity/*%d-*'".formatted(incarnation));
       shell.eventually("tidemark status --dir old --json", WRITABLE);
       assertThat(shell.ok("tidemark get --dir old notes k")).contains("real");
     }
   }
 
   @Test
-  void aParentWithoutItsArchiveIsToldByItsSuccessorWhichTakesItsLastRevocation()
-      throws IOException {
+  void aParentWithoutItsArchiveIsToldByItsSuccessor() throws IOException {
     try (var parent = options(1).archive(url("archive"), null).start()) {
       String node = parent.file().names().getFirst();
-      shell.ok("tidemark cert issue --dir old --role member south");
       shell.ok("tidemark archive sync --dir old");
       parent.process(node).stop();
       shell.ok("cp -r archive mirror");
@@ -90,25 +97,14 @@ class ArchiveOwnerIT {
       shell.ok(
           "tidemark init --dir new --from old --memory 256MiB --archive %s east=127.0.0.1:%d"
               .formatted(url("own"), Ports.find(3)));
-      assertThat(
-              shell
-                  .run(
-                      "tidemark restore --archive %s new/east-1/node.toml".formatted(url("mirror")))
-                  .output())
-          .contains("are LOST", "Began a new archive");
-      shell.ok("tidemark cert revoke --dir old --name south");
+      shell.ok("mv archive unmounted");
+
+      String restore = "tidemark restore --archive %s new/east-1/node.toml";
+      assertThat(TakeOver.acceptingLosses(shell, restore.formatted(url("mirror"))))
+          .contains("the old cluster's folder", "is LOST", "could not be used");
 
       try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
-        shell.eventually("tidemark status --dir new --json", WRITABLE);
-        shell.ok("mv archive unmounted");
-        String takeOver = "tidemark archive take-over --dir new --timeout 100";
-        assertThat(shell.run(takeOver).output()).contains("is refused", "cannot be read");
-        assertThat(shell.ok(takeOver + " --old-nodes-stopped")).contains("could not be used");
         shell.eventually("tidemark status --dir old", "as one of its nodes says");
-
-        shell.ok("mv -T unmounted archive");
-        shell.ok(takeOver);
-        assertThat(shell.ok("tidemark scan --dir new sys.revoked")).contains("name/south");
       }
     }
   }
@@ -123,7 +119,7 @@ class ArchiveOwnerIT {
       shell.ok("tidemark archive sync --dir old");
     }
     shell.ok("sh -c 'rm -r archive/*'");
-    String restore = "tidemark restore --archive %s ".formatted(url("stale"));
+    String restore = "tidemark restore --rehearsal --archive %s ".formatted(url("stale"));
 
     shell.ok("tidemark init --dir new --from old");
     Shell.Result toTheEnd = shell.run(restore + "new/east-1/node.toml");
@@ -175,7 +171,8 @@ class ArchiveOwnerIT {
 
     shell.ok("tidemark init --dir new --from old");
     String restore = "tidemark restore --archive %s new/east-1/node.toml";
-    assertThat(shell.run(restore.formatted(url("archive"))).output()).contains("has moved to");
+    assertThat(shell.run(restore.formatted(url("archive") + " --rehearsal")).output())
+        .contains("has moved to");
     shell.ok(restore.formatted(url("second") + " --take-over"));
   }
 
@@ -190,9 +187,10 @@ class ArchiveOwnerIT {
       shell.ok("sh -c 'rm right/*/identity/*-history-*'");
       shell.ok("tidemark init --dir new --from old");
       String restore = "tidemark restore --archive %s new/east-1/node.toml";
-      assertThat(shell.run(restore.formatted(url("wrong"))).output())
+      assertThat(shell.run(restore.formatted(url("wrong") + " --rehearsal")).output())
           .contains("has moved to " + url("right"));
-      assertThat(shell.run(restore.formatted(url("right"))).output()).contains("has not ended");
+      assertThat(shell.run(restore.formatted(url("right") + " --rehearsal")).output())
+          .contains("has not ended");
 
       shell.ok(
           "tidemark archive move --dir old --timeout 1 --from %s %s"
@@ -203,7 +201,8 @@ class ArchiveOwnerIT {
       shell.ok("tidemark init --dir far --from new east=127.0.0.1:" + Ports.find(3));
       String elsewhere =
           "tidemark restore far/east-1/node.toml --take-over --archive %s --to %s"
-              .formatted(url("right"), restored.replaceFirst("(?s).*?through ([0-9.]+),.*", "$1"));
+              .formatted(
+                  url("right"), restored.replaceFirst("(?s).*Restored through ([0-9.]+),.*", "$1"));
       assertThat(shell.run(elsewhere).output()).contains("is refused", "may still run");
       assertThat(shell.ok(elsewhere + " --old-nodes-stopped")).contains("taken the archive over");
     }
@@ -223,28 +222,13 @@ class ArchiveOwnerIT {
     }
   }
 
-  @Test
-  void aRehearsalWithoutAMajorityTakesNothingOver() throws IOException {
-    int port = Ports.find(6);
-    restoreOnto("127.0.0.1:%d,127.0.0.1:%d".formatted(port, port + 3));
-    String before = shell.ok(CHECKSUMS);
-    try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
-      try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-2/node.toml")) {
-        shell.eventually("tidemark put --dir new --node east-1 notes k v", "Committed");
-      }
-      String takeOver = "tidemark archive take-over --dir new --node east-1 --old-nodes-stopped";
-
-      assertThat(shell.run(takeOver + " --timeout 3").exitCode()).isIn(1, 5);
-      assertThat(shell.ok(CHECKSUMS)).isEqualTo(before);
-    }
-  }
-
   private void restoreOnto(String hosts) throws IOException {
     try (var _ = options(1).archive(url("archive"), null).start()) {
       shell.ok("tidemark archive sync --dir old");
     }
     shell.ok("tidemark init --dir new --from old --memory 256MiB east=" + hosts);
-    shell.ok("tidemark restore --archive %s new/east-1/node.toml".formatted(url("archive")));
+    shell.ok(
+        "tidemark restore --rehearsal --archive %s new/east-1/node.toml".formatted(url("archive")));
   }
 
   private ClusterOptions options(int voters) {

@@ -106,7 +106,7 @@ class DamagedRecordIT {
       shell.ok("tidemark init --dir %s --from c".formatted(name));
     }
     String restore =
-        "tidemark restore --archive %s ".formatted(folder.resolve("c/archive").toUri());
+        "tidemark restore --rehearsal --archive %s ".formatted(folder.resolve("c/archive").toUri());
     deleteChunkWith(funded, "log");
     assertThat(shell.ok(restore + "whole/east-1/node.toml")).doesNotContain("Passing over");
 

@@ -146,17 +146,18 @@ class FoundIT {
     shell.ok("tidemark init --dir next --from prod");
     install("next", "machines");
     assertRefused("next", "no node has been restored");
-    shell.ok("tidemark restore saved next/a-1/node.toml"); // On the administrator's machine.
+    // On the administrator's machine.
+    TakeOver.acceptingLosses(shell, "tidemark restore saved next/a-1/node.toml");
     assertRefused("next", "none runs on the data in");
     powerOff();
 
     shell.ok("rm -r machines/a-2/data");
-    shell.ok("tidemark restore saved machines/a-2/node.toml");
+    assertThat(TakeOver.acceptingLosses(shell, "tidemark restore saved machines/a-2/node.toml"))
+        .contains("taken the archive over");
     start("machines/a-1", "machines/a-2");
     shell.eventually("tidemark status --dir next", "a-2 holds a restore");
 
-    assertThat(shell.ok("tidemark found --dir next --take-over"))
-        .contains("as restored on a-2", "taken the archive over");
+    assertThat(shell.ok("tidemark found --dir next")).contains("as restored on a-2");
     shell.ok("tidemark archive sync --dir next");
     List<HistoryBreak> breaks = new CopyOnWriteArrayList<>();
     try (TidemarkClient bank = client("next").heads(heads).onBreak(breaks::add).build()) {

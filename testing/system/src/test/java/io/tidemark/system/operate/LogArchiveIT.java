@@ -78,13 +78,19 @@ class LogArchiveIT {
       }
 
       shell.ok("tidemark init --dir new --from old");
-      String restore =
-          Bucket.ENV + "tidemark restore --take-over --archive '%s' --to %s new/east-1/node.toml";
-      assertThat(shell.run(restore.formatted(bucket.url(), "1.99999")).output())
+      String restore = Bucket.ENV + "tidemark restore --archive '%s' --to %s new/east-1/node.toml";
+      String real = restore + " --take-over";
+      assertThat(shell.run(real.formatted(bucket.url(), "1.99999")).output())
           .contains("its last is");
-      assertThat(shell.run(restore.formatted(bucket.url(), "2999-01-01T00:00:00Z")).output())
+      assertThat(shell.run(real.formatted(bucket.url(), "2999-01-01T00:00:00Z")).output())
           .contains("may be missing");
-      assertThat(shell.ok(restore.formatted(bucket.url(), kept))).contains("through " + kept);
+      assertThat(shell.run(real.formatted(bucket.url(), "2001-01-01T00:00:00Z")).output())
+          .contains("before the cluster's first transaction");
+      assertThat(shell.run(real.formatted(bucket.url(), kept)).output())
+          .contains("keeps all through " + kept + ", dated", "is refused", "--give-up");
+      assertThat(folder.resolve("new/east-1/data/engine")).doesNotExist();
+      assertThat(TakeOver.acceptingLosses(shell, restore.formatted(bucket.url(), kept)))
+          .contains("Restored through " + kept);
       Inventory restored = Inventory.read(folder.resolve("new"));
       try (var _ = startRestored(shell);
           var admin = connect(restored, first.admin());
@@ -189,9 +195,9 @@ class LogArchiveIT {
 
     shell.ok("tidemark init --dir standby --from old");
     shell.ok("tidemark init --dir new --from old");
-    shell.ok(
-        "tidemark restore --take-over --archive '%s' --to %s new/east-1/node.toml"
-            .formatted(url, between));
+    TakeOver.acceptingLosses(
+        shell,
+        "tidemark restore --archive '%s' --to %s new/east-1/node.toml".formatted(url, between));
     Inventory restored = Inventory.read(folder.resolve("new"));
     try (var _ = startRestored(shell);
         var admin = connect(restored, restored.admin())) {
@@ -200,12 +206,14 @@ class LogArchiveIT {
       assertThatADamagedRevocationIsWrittenAgain(shell, admin, archive);
     }
     // Its objects would be mixed up with those of the incarnation that has run meanwhile.
-    assertThat(shell.run("tidemark restore old.backup standby/east-1/node.toml").output())
+    assertThat(
+            shell.run("tidemark restore --rehearsal old.backup standby/east-1/node.toml").output())
         .contains("whose history it would fork");
 
     Files.move(archive, folder.resolve("unmounted"));
     Files.createDirectory(archive);
-    assertThat(shell.run("tidemark restore old.backup standby/east-1/node.toml").output())
+    assertThat(
+            shell.run("tidemark restore --rehearsal old.backup standby/east-1/node.toml").output())
         .contains("cannot read the revocations", "mount it", "make that folder");
   }
 
@@ -233,7 +241,9 @@ class LogArchiveIT {
 
     shell.ok("tidemark init --dir new --from old");
     String restored =
-        shell.ok("tidemark restore --archive '%s' new/east-1/node.toml".formatted(archive.toUri()));
+        shell.ok(
+            "tidemark restore --rehearsal --archive '%s' new/east-1/node.toml"
+                .formatted(archive.toUri()));
     String through = restored.replaceFirst("(?s).*Restored through ([0-9.]+),.*", "$1");
     assertThat(TxId.parse(through)).isGreaterThanOrEqualTo(last);
   }

@@ -76,7 +76,7 @@ class NoFilesCopiedIT {
     shell.ok("tidemark archive sync --dir admin");
     nodes.values().forEach(Shell.Job::close);
     shell.ok("tidemark init --dir r --from admin --memory 128MiB z=" + at(port + 12));
-    shell.ok("tidemark restore --archive %s r/z-1/node.toml".formatted(archive));
+    shell.ok("tidemark restore --rehearsal --archive %s r/z-1/node.toml".formatted(archive));
     start("r/z-1");
     awaitGold("r", "z-1");
     assertThat(shell.run("tidemark status --dir r").output())

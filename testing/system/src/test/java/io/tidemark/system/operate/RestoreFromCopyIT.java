@@ -43,11 +43,13 @@ class RestoreFromCopyIT {
     String restore = "tidemark restore %s/east-1/node.toml --archive %s";
     String takeOver = " --take-over --old-nodes-stopped";
 
-    assertThat(shell.ok(restore.formatted("rehearsal", folder.resolve("copy").toUri())))
-        .contains("Warning: the old cluster's archive");
+    assertThat(
+            shell.ok(
+                restore.formatted("rehearsal", folder.resolve("copy").toUri()) + " --rehearsal"))
+        .contains("is LOST");
     var refused = shell.run(restore.formatted("real", folder.resolve("copy").toUri()) + takeOver);
     assertThat(refused.exitCode()).as(refused.output()).isOne();
-    assertThat(refused.output()).contains("Restore from there");
+    assertThat(refused.output()).contains("is LOST", "is refused", "--give-up");
 
     shell.ok("mv archive renamed");
     assertThat(
@@ -55,7 +57,7 @@ class RestoreFromCopyIT {
                 .run(restore.formatted("to-renamed", folder.resolve("copy").toUri()) + takeOver)
                 .output())
         .as("with the archive under the new cluster's own URL")
-        .contains("Restore from there");
+        .contains("is LOST", "is refused", "--give-up");
     shell.ok("mv renamed archive");
 
     shell.ok("cp -r archive sound");
@@ -68,6 +70,6 @@ class RestoreFromCopyIT {
     shell.ok("sh -c 'rm -r archive; mv sound archive'");
     assertThat(shell.ok(restore.formatted("real", folder.resolve("archive").toUri()) + takeOver))
         .contains("taken the archive over")
-        .doesNotContain("Warning");
+        .doesNotContain("LOST");
   }
 }

@@ -67,7 +67,7 @@ class RevokedSignerIT {
 
   @Test
   void aSpareFolderLearnsOfItFromTheArchive() throws IOException {
-    assertThat(shell.run("tidemark restore saved spare/east-1/node.toml").output())
+    assertThat(shell.run("tidemark restore --rehearsal saved spare/east-1/node.toml").output())
         .contains("was revoked before");
   }
 }

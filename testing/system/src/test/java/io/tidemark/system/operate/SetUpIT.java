@@ -32,7 +32,7 @@ class SetUpIT {
       "tidemark init --dir c --no-archive east=a.invalid.,b.invalid,c.invalid";
 
   private static final String RESTORE =
-      "tidemark restore '%s' "
+      "tidemark restore --take-over '%s' "
           .formatted(Path.of("src/test/frozen/0.1.0/ledger.backup").toAbsolutePath());
 
   @TempDir Path folder;

@@ -128,11 +128,11 @@ class StateTransferIT {
       assertThat(run("backup", backup, "--dir", root).output()).contains("never overwrites");
       assertThat(run("backup", "-", "--dir", root).output()).contains("needs a file");
       Path ownNode = old.folder().configFile(old.file().names().getFirst());
-      assertThat(run("restore", backup, ownNode).output()).contains("has never run");
+      assertThat(run("restore", "--take-over", backup, ownNode).output()).contains("has never run");
     }
 
     Path root = folder.resolve("new");
-    Run restored = run("restore", backup, configureFirstNode(root));
+    Run restored = run("restore", "--take-over", backup, configureFirstNode(root));
     assertThat(restored.exit()).as(restored.output()).isZero();
     try (var fresh = LocalCluster.options().folder(root).voters(3).small().start();
         var client = connect(fresh.file())) {

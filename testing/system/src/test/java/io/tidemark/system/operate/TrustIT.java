@@ -148,7 +148,8 @@ class TrustIT {
     assertThat(lacking.output()).contains("shows no damage, but is encrypted with key");
 
     shell.ok("tidemark init --dir renewed --from c --new-authority");
-    assertThat(shell.ok("tidemark restore late renewed/a-1/node.toml")).contains("signed this");
+    assertThat(shell.ok("tidemark restore --rehearsal late renewed/a-1/node.toml"))
+        .contains("signed this");
   }
 
   @Test
@@ -175,7 +176,7 @@ class TrustIT {
 
   @Test
   void theArchiveIsRestoredAcrossTheRotationAndTheRestoreJoinsTheTrail() throws IOException {
-    String restore = "tidemark restore --archive " + archive();
+    String restore = "tidemark restore --rehearsal --archive " + archive();
     shell.ok("tidemark init --dir lacking --from stale");
     assertThat(shell.run(restore + " lacking/a-1/node.toml").output())
         .contains("needs key")
@@ -200,9 +201,9 @@ class TrustIT {
     }
     shell.ok("tidemark init --dir wary --from robbed --memory 256MiB b=127.0.0.1:" + Ports.find(3));
 
-    assertThat(shell.run("tidemark restore late wary/b-1/node.toml").output())
+    assertThat(shell.run("tidemark restore --rehearsal late wary/b-1/node.toml").output())
         .contains("was revoked before");
-    shell.ok("tidemark restore early wary/b-1/node.toml");
+    shell.ok("tidemark restore --rehearsal early wary/b-1/node.toml");
   }
 
   private static List<JsonNode> trailOf(String cluster, String lastAct) throws IOException {

@@ -156,7 +156,8 @@ class FrozenFormatsIT {
       cluster.powerOff(NODE);
       LocalCluster.delete(Path.of(cluster.file().node(NODE).data()));
       String restore =
-          "tidemark restore '%s' %s/node.toml".formatted(frozen.resolve(Freezer.BACKUP), NODE);
+          "tidemark restore --take-over '%s' %s/node.toml"
+              .formatted(frozen.resolve(Freezer.BACKUP), NODE);
       assertThat(new Shell(folder).run(restore).output()).contains("a cluster that has never run");
       Files.delete(folder.resolve(HistoryPin.FILE_NAME)); // As if init had just run.
       LocalCluster.delete(cluster.process(NODE).logbooks());

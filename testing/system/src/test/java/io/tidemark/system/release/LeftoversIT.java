@@ -124,7 +124,8 @@ class LeftoversIT {
       LocalCluster.delete(Path.of(cluster.file().node(NODE).data()));
       Files.delete(folder.resolve(HistoryPin.FILE_NAME)); // As if init had just run.
       LocalCluster.delete(cluster.process(NODE).logbooks());
-      new Shell(folder).ok("tidemark restore '%s' %s/node.toml".formatted(BACKUP, NODE));
+      new Shell(folder)
+          .ok("tidemark restore --take-over '%s' %s/node.toml".formatted(BACKUP, NODE));
       Path state = Path.of(cluster.file().node(NODE).data(), "engine");
       try (var engine = RocksEngine.open(state, EngineOptions.DEFAULT.withMemoryBytes(64 << 20))) {
         engine.raiseRequestFloor(forgottenBeforeMillis);

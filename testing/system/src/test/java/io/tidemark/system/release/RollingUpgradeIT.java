@@ -14,6 +14,7 @@ import io.tidemark.client.View;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.log.Membership;
 import io.tidemark.system.operate.Shell;
+import io.tidemark.system.operate.TakeOver;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -96,7 +97,7 @@ class RollingUpgradeIT {
             .hasSize(3)
             .allSatisfy(status -> assertThat(status.getArchive().getProblem()).isEmpty());
 
-        restore(CURRENT, "restored");
+        TakeOver.acceptingLosses(shell, prepareRestore(CURRENT, "restored"));
         try (var restored = new MixedCluster(shell, "restored")) {
           restored.start(CURRENT, FIRST, SECOND, LAST);
           assertEachNodeHolds(restored, traffic, last, lastRows);
@@ -137,7 +138,7 @@ class RollingUpgradeIT {
     cluster.stop(SECOND);
     traffic.awaitProgress();
     cluster.run(previous, "archive sync");
-    restore(previous, "rehearsal");
+    shell.ok(prepareRestore(previous, "rehearsal"));
     cluster.start(CURRENT, SECOND);
   }
 
@@ -161,10 +162,11 @@ class RollingUpgradeIT {
     traffic.awaitProgress();
   }
 
-  private void restore(String tidemark, String into) throws IOException {
+  /** Makes the new folder, and returns the command that restores into it. */
+  private String prepareRestore(String tidemark, String into) throws IOException {
     shell.ok(
         "%s init --dir %s --from prod --memory 256MiB %s".formatted(tidemark, into, machines()));
-    shell.ok("%s restore --archive %s %s/%s/node.toml".formatted(tidemark, archive, into, FIRST));
+    return "%s restore --archive %s %s/%s/node.toml".formatted(tidemark, archive, into, FIRST);
   }
 
   private void assertEachNodeHolds(

@@ -31,6 +31,7 @@ import io.tidemark.ledger.Open;
 import io.tidemark.ledger.Tables;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.system.operate.Shell;
+import io.tidemark.system.operate.TakeOver;
 import io.tidemark.system.release.Programs;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReceiptRequest;
@@ -211,7 +212,7 @@ class ReceiptsIT {
     }
 
     shell.ok("tidemark init --dir copy --from c copy=127.0.0.1:" + Ports.find(3));
-    shell.ok("tidemark restore saved copy/copy-1/node.toml");
+    TakeOver.acceptingLosses(shell, "tidemark restore saved copy/copy-1/node.toml");
     shell.ok("cp -n c/certs/regulator.pem c/certs/regulator.key copy/certs/");
     try (var _ = shell.start("tidemark start copy/copy-1/node.toml")) {
       shell.eventually("tidemark receipt policy --dir copy", "cut the history after");

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchIOException;
 
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
+import io.tidemark.log.LogPosition;
+import io.tidemark.log.TermHistory;
 import io.tidemark.server.archive.Heir;
+import io.tidemark.server.archive.Restorer;
 import io.tidemark.server.archive.Succession;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
@@ -21,7 +23,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class RestoreSuccessionTest {
+/** Which archives a take-over reads, and in which it is recorded. */
+class TakeOverPlacesTest {
   @Test
   void aFolderThatKnowsNoOldArchiveTakesNothingOverInSilence(@TempDir Path temp)
       throws IOException {
@@ -32,15 +35,11 @@ class RestoreSuccessionTest {
     init.call();
     Path file = temp.resolve("c/a-1/node.toml");
     var config = ConfigFile.read(file);
-    var succession = new RestoreSuccession();
-    succession.takesOver = true;
-    succession.oldNodes.areStopped = true;
+    var order = new Restorer.Order(null, true, true, false, null, false);
+    var restorer = Restorer.of(order, file, config.withHistory(7, config.archive()), _ -> {});
 
     assertThatIOException()
-        .isThrownBy(
-            () ->
-                succession.check(
-                    file, config.withHistory(7, config.archive()), null, Signers.UNKNOWN))
+        .isThrownBy(() -> restorer.survey(Signers.UNKNOWN))
         .withMessageContaining("--old-archive-lost");
   }
 
@@ -59,14 +58,15 @@ class RestoreSuccessionTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A take-over is refused if the archive of an earlier successor is lost",
-      failsWith = "the refusal")
-  void norDoesOneWhoseArchiveIsLost(@TempDir Path temp) throws IOException {
+  void aSuccessorWhoseArchiveIsDeclaredLostBarsNoLaterTakeOver(@TempDir Path temp)
+      throws IOException {
     begin(temp, "A");
     takeOver(temp, "first", "A", "B");
     Files.move(temp.resolve("B"), temp.resolve("lost"));
 
+    assertThatIOException()
+        .isThrownBy(() -> takeOver(temp, "unaware", "A", "C"))
+        .withMessageContaining("--old-archive-lost");
     assertThat(catchIOException(() -> takeOver(temp, "second", "A", "C", true)))
         .as("the refusal")
         .isNull();
@@ -112,13 +112,14 @@ class RestoreSuccessionTest {
     init.call();
     Path file = temp.resolve(folder).resolve("a-1/node.toml");
     NodeConfig config = ConfigFile.read(file);
-    var succession = new RestoreSuccession();
-    succession.takesOver = true;
-    succession.oldNodes.areStopped = true;
-    succession.isOldArchiveLost = isOldArchiveLost;
-    succession.check(file, config, place(temp, source), Signers.UNKNOWN);
-    var done = new Restoration(new TxId(1, 1), new TxId(config.incarnation(), 2), TxId.ZERO, null);
-    succession.record(file, config, place(temp, source), done);
+    var order = new Restorer.Order(place(temp, source), true, true, isOldArchiveLost, null, false);
+    var restorer = Restorer.of(order, file, config, _ -> {});
+    restorer.survey(Signers.UNKNOWN);
+    TermHistory terms = TermHistory.EMPTY.with(1, 1);
+    var mark = new TxId(config.incarnation(), 2);
+    restorer.settle(
+        new Restoration.Point(new TxId(1, 1), terms, 0),
+        new LogPosition(mark, 0, terms.afterGap(TermHistory.Gap.RESTORE, mark.term(), 2)));
     return file;
   }
 

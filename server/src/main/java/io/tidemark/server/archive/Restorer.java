@@ -1,0 +1,401 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
+import io.tidemark.log.LogPosition;
+import io.tidemark.server.archive.RestoreGate.Evidence;
+import io.tidemark.server.config.ArchiveConfig;
+import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.provenance.Signers;
+import io.tidemark.server.transfer.Restoration;
+import io.tidemark.server.transfer.Restoration.Hindsight;
+import io.tidemark.server.transfer.Restoration.Point;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every decision of one restore, and the only way for a restored cluster to become the real one.
+ *
+ * <p>The steps are {@link #survey}, {@link #plan} if the source is an archive, {@link #judge}, the
+ * load, and {@link #settle}. Only the last writes to an archive, and the restored node cannot start
+ * unless it has succeeded. So after any failure the whole restore is simply run again.
+ */
+public final class Restorer implements Restoration.Fate {
+  /**
+   * What the operator has asked for.
+   *
+   * @param source the archive to restore from, or null for a backup
+   * @param takesOver false for a rehearsal
+   * @param giveUp the last commit that the operator knows to be lost
+   * @param takesGivenUp whether the restored point may be one that was given up
+   */
+  public record Order(
+      @Nullable URI source,
+      boolean takesOver,
+      boolean areOldNodesStopped,
+      boolean isOldArchiveLost,
+      @Nullable TxId giveUp,
+      boolean takesGivenUp) {}
+
+  /**
+   * What the new node's folder holds.
+   *
+   * @param incarnation 0 after a plain {@code init}, which continues no cluster
+   * @param seen null if the folder does not say where the old cluster's archive is
+   */
+  public record Folder(
+      long incarnation,
+      List<NodeConfig.Member> members,
+      ParentCluster parent,
+      @Nullable SeenArchive seen) {}
+
+  private final Order order;
+  private final Folder folder;
+  private final @Nullable Heir heir;
+  private final InstantSource clock;
+  private final Consumer<String> out;
+
+  /** The places in which the take-over is recorded, beside the own archive. */
+  private final Set<URI> parents = new LinkedHashSet<>();
+
+  /** Every place that has been reached. */
+  private final Set<URI> reached = new LinkedHashSet<>();
+
+  /** Empty unless the parent's archive is out of reach. */
+  private String parentsFault = "";
+
+  private List<String> announced = List.of();
+  private String outcome = "";
+
+  /**
+   * @param heir null unless the new cluster continues another, and has an archive
+   * @param out is told what the restore will do
+   */
+  Restorer(
+      Order order, Folder folder, @Nullable Heir heir, InstantSource clock, Consumer<String> out) {
+    this.order = order;
+    this.folder = folder;
+    this.heir = heir;
+    this.clock = clock;
+    this.out = out;
+  }
+
+  /** For the node with this configuration. */
+  public static Restorer of(Order order, Path configFile, NodeConfig config, Consumer<String> out)
+      throws IOException {
+    ArchiveConfig own = config.archive();
+    var folder =
+        new Folder(
+            config.incarnation(),
+            config.members(),
+            ParentCluster.beside(configFile),
+            SeenArchive.ofParent(configFile).orElse(null));
+    Heir heir = own == null || config.incarnation() == 0 ? null : Heir.of(config, own);
+    return new Restorer(order, folder, heir, InstantSource.system(), out);
+  }
+
+  /**
+   * Finds the archive that is restored from, the new cluster's and the old one's, and reads what
+   * has become known there. It refuses a take-over that cannot succeed.
+   */
+  public Hindsight survey(Signers signers) throws IOException {
+    SeenArchive seen = folder.seen;
+    URI lastKnown = seen == null ? null : seen.url();
+    boolean needsParent = order.takesOver && order.source == null && !order.isOldArchiveLost;
+    if (heir == null) {
+      if (needsParent && lastKnown != null) {
+        throw new IOException(
+            ("the old cluster has the archive %s, which this one cannot read, since it has none. Give"
+                    + " it one with 'tidemark init --archive', or give --old-archive-lost")
+                .formatted(lastKnown));
+      }
+      if (mustShowOldNodesStopped() && folder.incarnation > 0) {
+        oldNodes().requireNoneCanRun();
+      }
+      return Hindsight.NONE;
+    }
+    if (needsParent && seen == null) {
+      throw new IOException(
+          "this folder does not say where the old cluster's archive is. That has the latest"
+              + " revocations, and it stops the old cluster. Restore from it, or give --old-archive-lost");
+    }
+    if (order.source != null) {
+      findSource(heir, order.source);
+    }
+    findOwn(heir);
+    if (lastKnown != null) {
+      findParent(heir, lastKnown, needsParent);
+    }
+    Hindsight known = Hindsight.NONE;
+    for (URI place : reached) {
+      boolean isTaken = order.takesOver && (parents.contains(place) || place.equals(heir.url()));
+      known = known.plus(heir.visit(place, archive -> read(archive, isTaken, signers)));
+    }
+    return known;
+  }
+
+  /**
+   * If an earlier successor has left the source for an archive of its own, only that other place
+   * has its commits, and can stop it.
+   */
+  private void findSource(Heir heir, URI source) throws IOException {
+    reached.add(source);
+    if (!heir.visit(source, archive -> Succession.of(archive).leadsToASuccessor())) {
+      parents.add(source);
+      return;
+    }
+    try {
+      parents.add(heir.findParent(source, place -> reach(heir, place)));
+    } catch (IOException e) {
+      if (order.takesOver && !order.isOldArchiveLost) {
+        throw new IOException(
+            ("another restore has taken %s over, and its archive cannot be read (%s). Bring that"
+                    + " back, or give --old-archive-lost")
+                .formatted(source, e.getMessage()),
+            e);
+      }
+      parentsFault = Heir.parentIsNotTold(source, e);
+    }
+  }
+
+  private void findOwn(Heir heir) throws IOException {
+    try {
+      var _ = heir.visit(heir.url(), Archive::revocations);
+      reached.add(heir.url());
+    } catch (IOException e) {
+      if (order.source == null) {
+        throw new IOException(
+            "cannot read the revocations in the archive: %s. If it is meant to be new, make that folder; for a bucket that is lost, give init another"
+                .formatted(e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  private void findParent(Heir heir, URI lastKnown, boolean isNeeded) throws IOException {
+    try {
+      parents.add(heir.findParent(lastKnown, place -> reach(heir, place)));
+    } catch (IOException e) {
+      if (isNeeded) {
+        throw new IOException(
+            ("the old cluster's archive %s cannot be read: %s. It has the latest revocations, and"
+                    + " it stops the old cluster. Bring it back, or give --old-archive-lost")
+                .formatted(lastKnown, e.getMessage()),
+            e);
+      }
+      parentsFault = Heir.parentIsNotTold(lastKnown, e);
+    }
+  }
+
+  /** A place that can be listed, and whose log cannot be read, may be declared lost too. */
+  private void reach(Heir heir, URI place) throws IOException {
+    if (order.isOldArchiveLost) {
+      var _ = heir.visit(place, Archive::revocations);
+      var _ = heir.visit(place, archive -> Succession.of(archive).highestTerm());
+      var _ = evidenceIn(heir, place);
+    }
+    reached.add(place);
+  }
+
+  private Hindsight read(Archive archive, boolean isTaken, Signers signers) throws IOException {
+    Succession succession = Succession.of(archive);
+    if (isTaken) {
+      succession.requireMayTakeOver();
+    }
+    if (mustShowOldNodesStopped()) {
+      oldNodes().requireNoneCanRun(succession);
+    }
+    Restoration.requireSuccessor(folder.incarnation, succession.highestTermInUse());
+    Map<Bytes, Bytes> revoked = archive.revocations();
+    return new Hindsight(
+        revoked,
+        succession.forkedTerm(),
+        succession.highestTerm(),
+        UnsignedRevocations.among(revoked.keySet(), archive, signers));
+  }
+
+  private boolean mustShowOldNodesStopped() {
+    return order.takesOver && !order.areOldNodesStopped;
+  }
+
+  private OldNodes oldNodes() {
+    return new OldNodes(folder.parent, folder.members);
+  }
+
+  /**
+   * Finds what to load from the source.
+   *
+   * @param to an ID or a time, or null for the archive's end
+   * @param incarnation whose end or time is meant, or null for the real cluster's
+   */
+  public ArchiveRestore plan(Archive source, @Nullable String to, @Nullable Long incarnation)
+      throws IOException {
+    if (to != null && to.matches("[0-9.]+")) {
+      TxId id = TxId.parse(to);
+      return order.takesGivenUp
+          ? ArchiveRestore.toEvenIfGivenUp(source, id)
+          : ArchiveRestore.to(source, id);
+    }
+    long millis = to == null ? Long.MAX_VALUE : millisOf(to);
+    ArchiveRestore restore =
+        incarnation == null
+            ? ArchiveRestore.to(source, millis)
+            : ArchiveRestore.to(source, incarnation, millis);
+    if (to == null) {
+      restore.requireEndAtOrAfter(folder.seen == null ? TxId.ZERO : folder.seen.reached());
+    } else {
+      restore.requireLogPastTheTime();
+    }
+    return restore;
+  }
+
+  private static long millisOf(String time) {
+    try {
+      return OffsetDateTime.parse(time).toInstant().toEpochMilli();
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "--to takes an ID such as 2.451, or a time with its zone such as 2027-03-01T17:00:00Z",
+          e);
+    }
+  }
+
+  /** Says what the restore does, and refuses a take-over that would do harm unasked. */
+  @Override
+  public void judge(Point point) throws IOException {
+    if (order.takesOver && point.terms().isRehearsal()) {
+      throw new IOException("that is the state of a rehearsal, which never becomes real");
+    }
+    RestoreGate gate = RestoreGate.judge(point, evidence());
+    List<String> findings = gate.findings(point.id());
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "The %s keeps all through %s%s."
+            .formatted(
+                order.takesOver ? "take-over" : "rehearsal",
+                point.id(),
+                point.millis() == 0 ? "" : ", dated " + Instant.ofEpochMilli(point.millis())));
+    lines.addAll(
+        findings.isEmpty() && folder.incarnation > 0
+            ? List.of("Nothing in reach knows of a later commit.")
+            : findings);
+    lines.stream().filter(line -> !announced.contains(line)).forEach(out);
+    announced = lines;
+    List<String> missing = gate.missingOptions(order.giveUp, order.takesGivenUp);
+    if (order.takesOver && !missing.isEmpty()) {
+      throw new IOException(
+          ("the take-over is refused. Restore the end of the history that was last in use, from its"
+                  + " own archive if that is left. To go on from %s all the same, give %s")
+              .formatted(point.id(), String.join(" ", missing)));
+    }
+  }
+
+  private List<Evidence> evidence() throws IOException {
+    List<Evidence> known = new ArrayList<>();
+    if (heir != null) {
+      for (URI place : reached) {
+        try {
+          known.add(evidenceIn(heir, place));
+        } catch (IOException e) {
+          String fault = "the end of %s cannot be read: %s".formatted(place, e.getMessage());
+          if (order.takesOver) {
+            throw new IOException(fault + ". Mend it, or give --old-archive-lost", e);
+          }
+          out.accept("Warning: " + fault);
+        }
+      }
+    }
+    known.add(Evidence.inFolder(folder.parent, folder.seen));
+    return known;
+  }
+
+  private static Evidence evidenceIn(Heir heir, URI place) throws IOException {
+    return heir.visit(place, archive -> Evidence.in(archive, "the archive " + place));
+  }
+
+  /**
+   * Judges the loaded state again, since the load may have taken hours, and then makes the cluster
+   * real or marks it as a rehearsal.
+   */
+  @Override
+  public LogPosition settle(Point point, LogPosition start) throws IOException {
+    judge(point);
+    if (!order.takesOver) {
+      outcome =
+          "It is a rehearsal, which serves only administrators and auditors."
+              + beginRehearsalsArchive(point.id(), start.id().term());
+      return start.asRehearsal();
+    }
+    if (heir != null) {
+      try {
+        takeOver(heir, point.id(), start.id().term());
+      } catch (IOException e) {
+        throw new IOException(
+            "the take-over could not be recorded: %s. Run the restore again"
+                .formatted(e.getMessage()),
+            e);
+      }
+      outcome =
+          "It has taken the archive over. "
+              + (parentsFault.isEmpty() ? Heir.PARENT_IS_TOLD : parentsFault);
+    }
+    return start;
+  }
+
+  /** What has become of the archive, in words, once the restore is settled. It may be empty. */
+  public String outcome() {
+    return outcome;
+  }
+
+  private void takeOver(Heir heir, TxId restored, long term) throws IOException {
+    long now = clock.millis();
+    Archive archive = heir.places().open(heir.url());
+    try (var _ = archive.store()) {
+      archive.store().create();
+      Succession succession = Succession.of(archive);
+      succession.takeOver(term, restored, now);
+      succession.declareReal(term);
+    }
+    // If the archive stays where it was, any other place is a copy, which may go on following it.
+    boolean stays = folder.seen != null && heir.url().equals(folder.seen.url());
+    for (URI place : parents) {
+      if (stays) {
+        heir.succeedInCopy(place, term, restored, now);
+      } else {
+        heir.succeed(place, term, restored, now);
+      }
+    }
+  }
+
+  /** The parent's place stays the parent's, even while it is empty or not mounted. */
+  private String beginRehearsalsArchive(TxId restored, long term) throws IOException {
+    if (heir == null) {
+      return "";
+    }
+    String reads = " It will only read its parent's archive, and archive nothing.";
+    if (folder.seen == null || folder.seen.mayBeAt(heir.url())) {
+      return reads;
+    }
+    Archive archive = heir.places().open(heir.url());
+    try (var _ = archive.store()) {
+      archive.store().create();
+      Succession succession = Succession.of(archive);
+      if (!succession.isEmpty()) {
+        return reads;
+      }
+      succession.takeOver(term, restored, clock.millis());
+      return " Began a new archive in %s.".formatted(heir.url());
+    }
+  }
+}
