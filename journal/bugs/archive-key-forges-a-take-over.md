@@ -13,7 +13,7 @@ Neither did a real take-over after `init --new-authority`, as a test in that com
 
 **Why no signature ends it.** The old authority could vouch for the new one. But whoever can write to the archive can still stop the cluster, by deleting the identity: nodes then keep their logs until the disks are full, and wait after a reboot.
 A node must stop when its archive contradicts it, since that is how it notices lost commits. A signature would delay the stop, and each real record that lacks one would cost commits.
-A forged stop loses nothing, and [deleting the record](../../docs/archive.md#rehearsals-and-take-overs) ends it.
+A forged stop loses nothing, and [deleting the record](../../docs/backup.md#going-back) ends it.
 
 **Revocations.** A restore [refuses a forged one](archived-revocation-can-be-edited.md). A node of 0.4.0 still applied it in a `recover`, and for 30 days after its cluster's take-over, since it could not tell it from one that a node of 0.3.0 had archived.
 

@@ -7,6 +7,13 @@
  * io.tidemark.server.archive.ArchiveService} gives them threads. All of it waits for the archive,
  * so none of it runs on the core thread or an event loop.
  *
+ * <p>Each founding or restore begins an <em>incarnation</em>, and each recovery a new <em>part</em>
+ * of one. Both have a parent, a cut in the parent's log, a folder of their own, and terms above all
+ * of the parent's. The real cluster is the last incarnation that has recorded a take-over, and only
+ * {@link io.tidemark.server.archive.Restorer} makes a restored cluster real. No take-over drops a
+ * commit that anything in reach knows, or brings one back that was given up, unless the operator
+ * has named it. The design is frozen: add no flag, kind of record or background job.
+ *
  * <p>Invariants: only committed entries are archived, so chunks that overlap agree, and any node
  * may write one without asking; a node counts a chunk as archived only after it has read it back
  * and found its own log in it; and an object is encrypted together with its name, so it fits

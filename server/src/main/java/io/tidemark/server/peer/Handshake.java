@@ -44,12 +44,10 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private static final long serialVersionUID = 1;
 
     final transient Identity peer;
-    final transient Greeting greeting;
 
-    private RefusedException(Identity peer, Greeting greeting, IOException reason) {
+    private RefusedException(Identity peer, IOException reason) {
       super(reason.getMessage(), reason);
       this.peer = peer;
-      this.greeting = greeting;
     }
   }
 
@@ -197,7 +195,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
                 .setRefusal(String.valueOf(e.getMessage()))
                 .build());
       }
-      throw new RefusedException(identity, theirs, e);
+      throw new RefusedException(identity, e);
     }
   }
 

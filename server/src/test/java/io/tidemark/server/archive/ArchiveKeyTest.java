@@ -287,16 +287,6 @@ class ArchiveKeyTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "An undone take-over leaves revocations under a key that the parent lacks",
-      failsWith = "the parent's reading")
-  void whatAnUndoneTakeOverRevokedUnderANewKeyStopsNoRestore() throws IOException {
-    under(first.withNewKey()).in(7).putRevocation(Bytes.utf8("name/south"), Bytes.utf8("admin"));
-
-    assertThat(catchIOException(under(first)::revocations)).as("the parent's reading").isNull();
-  }
-
-  @Test
   void aRestoreDoubtsARevocationThatNoNodeMade() throws IOException {
     asANodeOf(authority).putRevocation(Bytes.utf8("north"), Bytes.EMPTY);
     Archive bare = under(first);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.transfer.Restoration;
@@ -267,21 +266,6 @@ class RecoveredArchiveTest {
 
     archive.mendRevocation(Bytes.utf8("0a"), Bytes.utf8("admin"), old.damage::add);
     archive.mendRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE, old.damage::add);
-
-    assertThat(cycleOf(old).revocations(Set.of()).signed())
-        .as("the revocations")
-        .containsOnly("0a");
-  }
-
-  @Test
-  @KnownIssue(
-      value = "A restore's revocation hides a later real one in a bucket that refuses overwrites",
-      failsWith = "the revocations")
-  void andAlsoInABucketThatRefusesOverwrites() throws IOException {
-    store.isWriteOnce = true;
-    archive.putRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE);
-
-    archive.mendRevocation(Bytes.utf8("0a"), Bytes.utf8("admin"), old.damage::add);
 
     assertThat(cycleOf(old).revocations(Set.of()).signed())
         .as("the revocations")

@@ -76,11 +76,11 @@ class RestoredHeadsIT {
 
     // Each restore can learn of the fork in one way only.
     assertRestoreCallsLost(paid, "by-archive", "", "");
-    assertRestoreCallsLost(paid, "by-option", "--no-archive", "--forked");
+    assertRestoreCallsLost(paid, "by-option", "--no-archive", "--old-archive-lost --forked");
     try (var _ = shell.start("tidemark start live/live-1/node.toml")) {
       shell.eventually("tidemark status --dir live --no-heads", "has forked");
     }
-    assertRestoreCallsLost(paid, "by-folder", "--no-archive", "");
+    assertRestoreCallsLost(paid, "by-folder", "--no-archive", "--old-archive-lost");
   }
 
   /** Sets the machine and its archive back to an image. Returns the ID that was displaced. */

@@ -1,0 +1,48 @@
+# One way to take over, behind one gate
+
+**Decided:** every restore is a `--take-over` or a `--rehearsal`, for good. Nothing else takes over. One pure function judges each take-over, before the load and after it.
+**Still holds:** yes.
+**Superseded by:** nothing. It replaces the late take-over of [whose an archive is](archive-identity.md).
+
+## The problem
+
+Release 0.4.0 had four ways to make a restored cluster real: `restore --take-over` from an archive, the same from a backup, `found --take-over`, and `archive take-over` on a running cluster.
+Only the first compared the restored point with what else was known, and only without `--to`. An independent tester (a model) lost 20 archived payments through each of three others, with exit code 0, and turned 20 `LOST` ones back into Committed.
+Each earlier fix had added a comparison to one way: `compareEnds`, `compareHistories`, `lossAfter`, `requireItsEpochAt`.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Add the comparisons to the other three ways | A running cluster has committed its own writes meanwhile, so a refusal leaves two live histories. Asking the old nodes works only if all are alive, and then `replace` loses nothing anyway |
+| A numbered manifest with conditional writes | It settles a race in one place. Our losses came from mirrors, moves and successors in other places, and every stored archive must still restore |
+| **Remove the late ways, and judge the rest in one place** | Chosen. It also deleted the questioning of old nodes, three fields of the greeting, a background job and a call on each interface |
+
+## The gate
+
+`RestoreGate.judge` takes the restored point with its terms, and one piece of evidence from the folder and from each archive in reach: the last commit that it knows, its recoveries, and its take-overs.
+The places are the source, the new cluster's own, and every place on the way from the parent's last known one through moves and successors.
+
+Three first guesses were wrong, and were caught on paper.
+
+- **"A commit is lost if its ID is above the restored one."** A cluster that 0.4.0 restored beside production has terms in the millions of millions. Its backup is above every commit of production, and lacks them all.
+  So the test is whether the restored terms contain the commit. A commit that they lack is excused only by a recovery in that history, or by a take-over that some archive records.
+- **"Reading the last place of a chain is enough."** If the last successor never ran, the commits are in the place before it. Every place on the way is read.
+- **"Record the take-over after the restore has finished."** If that write failed, 0.4.0 advised the late take-over. Without it, a node would have started as real with nothing recorded.
+  The record is now written before the data folder is marked as restored, so a failure leaves a node that cannot start, and the restore is repeated.
+
+`--give-up` must be exactly the last lost ID. Any higher ID would have let a script pass `99999999999999.1` for ever.
+`--to` alone does not do, since it says what is kept and not what is lost: in one of the tester's finds, `--to` named the very end of the source.
+
+A folder knows the term of the last recovery but not its cut. If no archive has that cut either, any earlier point may have been given up, so it needs `--given-up`.
+
+## Saying the ID before the load
+
+A restore to a time used to find its cut during the replay. To print it first, `TimeCut.find` searches the log by halves, about 30 chunks for a billion transactions.
+It counts missing log as early and may err in the unordered dates of 0.2.0, so the replay still decides, and the gate is asked again with its result. The same search refuses a time before the first transaction.
+A backup's header has no date, so its date is printed after the load.
+
+## What it costs
+
+Nearly every real restore from a backup now needs a second run with `--give-up`. A cluster without an archive needs `--old-nodes-stopped` too, which it did not before.
+A revocation that the old cluster archives during the load is no longer taken up, since its nodes are vouched to be off.
