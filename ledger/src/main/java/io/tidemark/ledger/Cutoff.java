@@ -1,7 +1,7 @@
 package io.tidemark.ledger;
 
-import io.tidemark.api.RefusesNull;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.json.RefusesNull;
 import io.tidemark.api.procedure.Transaction;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.tidemark.ledger;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.tidemark.api.RefusesNull;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.json.RefusesNull;
 import org.jspecify.annotations.Nullable;
 
 /**

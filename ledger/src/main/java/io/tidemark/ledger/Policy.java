@@ -1,6 +1,6 @@
 package io.tidemark.ledger;
 
-import io.tidemark.api.RefusesNull;
+import io.tidemark.api.json.RefusesNull;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
-import io.tidemark.api.RefusesNull;
 import io.tidemark.api.json.JsonDocument.Kind;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;

@@ -1,5 +1,6 @@
 /**
- * The fast path behind {@code Json}. It is internal to Tidemark, and may change in any release.
+ * The fast path behind {@code Json}, and the marks that it heeds. But for those annotations it is
+ * internal to Tidemark, and may change in any release.
  *
  * <p>Jackson defines what JSON means here. This package handles only the ordinary cases, with the
  * same result: valid documents, and records of common types without Jackson's annotations. For

@@ -60,8 +60,9 @@ class ArchiveOwnerIT {
 
       shell.ok("tidemark init --dir real --from old east=127.0.0.1:" + Ports.find(3));
       String restore = "tidemark restore real/east-1/node.toml ";
-      assertThat(shell.run(restore + "rehearsed").output()).contains("either --take-over");
-      assertThat(shell.run(restore + "rehearsed --take-over --old-nodes-stopped").output())
+      String fromBackup = "tidemark restore rehearsed real/east-1/node.toml";
+      assertThat(shell.run(fromBackup).output()).contains("either --take-over");
+      assertThat(shell.run(fromBackup + " --take-over --old-nodes-stopped").output())
           .contains("of a rehearsal");
       assertThat(shell.run(restore + "--take-over --archive " + url("archive")).output())
           .as("beside a silent parent")
@@ -99,8 +100,8 @@ class ArchiveOwnerIT {
               .formatted(url("own"), Ports.find(3)));
       shell.ok("mv archive unmounted");
 
-      String restore = "tidemark restore --archive %s new/east-1/node.toml";
-      assertThat(TakeOver.acceptingLosses(shell, restore.formatted(url("mirror"))))
+      String restore = "tidemark restore new/east-1/node.toml --archive " + url("mirror");
+      assertThat(TakeOver.acceptingLosses(shell, restore))
           .contains("the old cluster's folder", "is LOST", "could not be used");
 
       try (var _ = shell.start(Shell.PATIENTLY + "tidemark start new/east-1/node.toml")) {
@@ -173,7 +174,7 @@ class ArchiveOwnerIT {
     String restore = "tidemark restore --archive %s new/east-1/node.toml";
     assertThat(shell.run(restore.formatted(url("archive") + " --rehearsal")).output())
         .contains("has moved to");
-    shell.ok(restore.formatted(url("second") + " --take-over"));
+    TakeOver.acceptingLosses(shell, restore.formatted(url("second")));
   }
 
   @Test
@@ -196,15 +197,16 @@ class ArchiveOwnerIT {
           "tidemark archive move --dir old --timeout 1 --from %s %s"
               .formatted(url("archive"), url("right")));
 
-      String restored = shell.ok(restore.formatted(url("right") + " --take-over"));
+      String restored = TakeOver.acceptingLosses(shell, restore.formatted(url("right")));
 
       shell.ok("tidemark init --dir far --from new east=127.0.0.1:" + Ports.find(3));
       String elsewhere =
-          "tidemark restore far/east-1/node.toml --take-over --archive %s --to %s"
+          "tidemark restore far/east-1/node.toml --archive %s --to %s"
               .formatted(
                   url("right"), restored.replaceFirst("(?s).*Restored through ([0-9.]+),.*", "$1"));
-      assertThat(shell.run(elsewhere).output()).contains("is refused", "may still run");
-      assertThat(shell.ok(elsewhere + " --old-nodes-stopped")).contains("taken the archive over");
+      assertThat(shell.run(elsewhere + " --take-over").output())
+          .contains("is refused", "may still run");
+      assertThat(TakeOver.acceptingLosses(shell, elsewhere)).contains("taken the archive over");
     }
   }
 

@@ -1,4 +1,4 @@
-package io.tidemark.api;
+package io.tidemark.api.json;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.BeanProperty;

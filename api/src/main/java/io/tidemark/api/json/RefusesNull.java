@@ -1,4 +1,4 @@
-package io.tidemark.api;
+package io.tidemark.api.json;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
