@@ -8,6 +8,7 @@ import io.tidemark.log.disk.FileDisk;
 import io.tidemark.replica.time.MajorityClock;
 import io.tidemark.server.app.BuiltIn;
 import io.tidemark.server.app.JarLibrary;
+import io.tidemark.server.archive.EarlierRestore;
 import io.tidemark.server.config.ConfigException;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.LastingPlaces;
@@ -66,6 +67,7 @@ public final class Node implements AutoCloseable {
   private volatile @Nullable Assembly assembly;
 
   private String lastComplaint = "";
+  private boolean hasStarted;
 
   private Node(Path configFile) throws IOException {
     this.configFile = configFile;
@@ -85,6 +87,7 @@ public final class Node implements AutoCloseable {
       addresses = new KnownAddresses(new FileDisk(folder.path()), supervisor::wake);
       witness = Witness.open(config.witness(), config.lineage(), config.name());
       assembly = assemble(Opening.AS_IT_IS);
+      hasStarted = true;
     } catch (IOException | RuntimeException e) {
       folder.close();
       throw e;
@@ -160,6 +163,9 @@ public final class Node implements AutoCloseable {
 
           @Override
           public Assembly startOn(Storage storage) throws IOException {
+            if (!hasStarted) {
+              requireUpgradable(storage);
+            }
             clock.recall(LoggedTime.read(storage.log()));
             return new Assembly(
                 withKnownAddresses(),
@@ -174,6 +180,15 @@ public final class Node implements AutoCloseable {
         };
     return new StartupRecovery(folder, witness, !withKnownAddresses().peers().isEmpty(), parts)
         .assemble(opening);
+  }
+
+  private void requireUpgradable(Storage storage) throws IOException {
+    try {
+      EarlierRestore.requireArchived(config, storage.log().log());
+    } catch (IOException | RuntimeException e) {
+      storage.close();
+      throw e;
+    }
   }
 
   private NodeConfig withKnownAddresses() {
