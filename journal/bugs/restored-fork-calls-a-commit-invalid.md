@@ -1,6 +1,6 @@
 # The restore of one side of a fork calls the other side's commits Invalid
 
-Kind: wrong answer. State: fixed. A fork that nobody has noticed stays under the assumption *Heads*.
+Kind: wrong answer. State: fixed.
 
 **Found by** a model that tried to break the fixes, in one run on a real node at 375e2156.
 
@@ -46,3 +46,7 @@ The disks are the same from the start on, and so is every later backup and archi
 That breaks a guarantee after a power cut, to soften an answer after a majority has lost data unnoticed, so it was taken out.
 
 The two sides of a fork no longer share IDs, within [the limits of dated terms](../dated-terms.md#what-is-left).
+
+**The complete fix.** Release 0.5.0 treats every restore as one that knows of a fork (`TermHistory.afterRestore`). So the three ways of telling a restore are gone: `--forked`, the folder's note and the archive's record, which is passed over where it exists.
+The cost is that an ID which was Invalid before the restored point now gets `LOST`. Both mean that the write has no effect, and may be sent again. A cluster that an earlier release restored answers as it did.
+The test is `RestoredHeadsIT.aRestoreOfOneSideOfAnUnnoticedForkCallsTheOtherSidesCommitLostToACallerWithoutHeads`.

@@ -125,7 +125,6 @@ public final class ClusterFolder {
     for (String revoked : revokedIn(root)) {
       renewed.noteRevoked(revoked);
     }
-    ForkNote.copy(root, folder);
     Signers.handOn(caFile(), renewed.caFile());
     SignatureRecord.beside(renewed.caFile()).noteRevoked(revokedSignersBeside(caFile()));
     return renewed;
@@ -167,7 +166,6 @@ public final class ClusterFolder {
             StandardCopyOption.REPLACE_EXISTING);
       }
     }
-    ForkNote.copy(root, folder);
     SignatureRecord.beside(copy.resolve("ca.pem")).noteRevoked(revokedSignersBeside(caFile()));
     return open(folder);
   }
@@ -297,7 +295,6 @@ public final class ClusterFolder {
    * configuration.
    */
   public void leaveNotesForRestore(String node) throws IOException {
-    ForkNote.copy(root, root.resolve(node));
     Signers.handOn(caFile(), tls(node).ca());
     Files.write(configFile(node).resolveSibling(REVOKED), revokedIn(root));
   }
@@ -360,13 +357,7 @@ public final class ClusterFolder {
   /** What a new cluster of these nodes makes in its folder. None of it may be there before. */
   public static List<Path> parts(Path folder, List<String> nodes) {
     return Stream.concat(
-            Stream.of(
-                Inventory.NAME,
-                CERTS,
-                SERVICE_NAMES,
-                HistoryPin.FILE_NAME,
-                ForkNote.FILE_NAME,
-                SeenArchive.OWN),
+            Stream.of(Inventory.NAME, CERTS, SERVICE_NAMES, HistoryPin.FILE_NAME, SeenArchive.OWN),
             nodes.stream())
         .map(folder::resolve)
         .toList();

@@ -63,11 +63,6 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     return new LogPosition(entry.lastId(), next, termsAfter, membersAfter);
   }
 
-  /** This restore's mark, with terms that {@linkplain TermHistory#knowingOfFork know of a fork}. */
-  public LogPosition knowingOfFork(long forkedTerm) {
-    return new LogPosition(id, hash, terms.knowingOfFork(forkedTerm), members);
-  }
-
   /** This restore's mark, as the start of a {@linkplain TermHistory#isRehearsal rehearsal}. */
   public LogPosition asRehearsal() {
     return new LogPosition(id, hash, terms.asRehearsal(), members);

@@ -154,21 +154,13 @@ public final class TermHistory {
   }
 
   /**
-   * This history, which ends at a restore's mark, in the knowledge that the restored one has
-   * forked. The other side may have committed any ID that this side lacks, and nothing shows where
-   * the two parted, so the gap reaches back over all terms.
-   *
-   * @param forkedTerm a term of either side, or 0 if no fork is known. A fork that an earlier
-   *     recovery or restore has ended changes nothing
+   * This history after a restore's mark. The restored one may have forked unnoticed, and the other
+   * side may have committed any ID that this side lacks, so the gap reaches back over all terms.
    */
-  public TermHistory knowingOfFork(long forkedTerm) {
-    int mark = size() - 1;
-    if (forkedTerm == 0 || forkedTerm < resized(mark).breakTerm()) {
-      return this;
-    }
-    TermHistory copy = resized(size());
-    copy.reaches[mark] = mark;
-    return copy;
+  public TermHistory afterRestore(long term, long firstSeqno) {
+    TermHistory longer = afterGap(Gap.RESTORE, term, firstSeqno);
+    longer.reaches[size()] = size();
+    return longer;
   }
 
   /** This history after the entry at {@code seqno}, which names the history that it begins. */

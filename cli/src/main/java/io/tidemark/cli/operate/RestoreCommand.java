@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.ClusterFolder;
-import io.tidemark.admin.ForkNote;
 import io.tidemark.api.Bytes;
 import io.tidemark.cli.user.SignatureOptions;
 import io.tidemark.cli.user.Text;
@@ -104,13 +103,6 @@ public final class RestoreCommand implements Callable<Integer> {
   boolean retiresDamaged;
 
   @Option(
-      names = "--forked",
-      description =
-          "The old history has forked, though neither its archive nor this node's folder says so."
-              + " Every old ID that the restored state lacks is then LOST, and none is Invalid.")
-  boolean forked;
-
-  @Option(
       names = "--here",
       description =
           "The node runs on this machine, though its host is no address of it, as behind NAT or in"
@@ -142,8 +134,7 @@ public final class RestoreCommand implements Callable<Integer> {
     for (String key : ClusterFolder.revokedBeside(files.getLast())) {
       revoked.put(Bytes.utf8(key), Hindsight.BY_RESTORE);
     }
-    long forkedTerm = forked ? Long.MAX_VALUE : ForkNote.termIn(files.getLast().resolveSibling(""));
-    var noted = new Hindsight(revoked, forkedTerm, 0);
+    var noted = new Hindsight(revoked, 0);
     LoopbackOrder order = LoopbackOrder.around(files.getLast());
     order.withdraw();
     try {

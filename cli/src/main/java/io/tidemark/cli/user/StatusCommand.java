@@ -38,7 +38,6 @@ public final class StatusCommand extends ClientCommand {
       status = ClusterStatus.of(answers, FolderKey.of(connection));
     }
     print(status, status::text);
-    noteAnyFork(status.stop());
     if (doubt != null && doubt.code() == ErrorCode.LOST) {
       remark(doubt);
       return Exit.UNHEALTHY;
@@ -53,20 +52,6 @@ public final class StatusCommand extends ClientCommand {
       noteArchivesReach(answers.values());
     }
     return status.takesPayments() ? Exit.OK : Exit.UNHEALTHY;
-  }
-
-  private void noteAnyFork(@Nullable StopStatus stop) {
-    if (stop == null || connection.direct != null) {
-      return;
-    }
-    try {
-      stop.noteForkIn(connection.folder.path());
-    } catch (IOException e) {
-      remark(
-          "tidemark: warning: the fork was not noted in the cluster's folder, so a restore may need"
-              + " --forked: "
-              + e.getMessage());
-    }
   }
 
   /**

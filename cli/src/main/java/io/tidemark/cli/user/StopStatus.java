@@ -3,15 +3,12 @@ package io.tidemark.cli.user;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import io.tidemark.admin.ForkNote;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.NodeStop;
 import io.tidemark.wire.v1.Replica;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -75,13 +72,6 @@ record StopStatus(String kind, String reason, List<Commit> missing, List<String>
             .toList();
     return new StopStatus(
         stops.getFirst().getKind(), stops.getFirst().getReason(), missing, silent);
-  }
-
-  /** Leaves word of a fork in the cluster's folder, for a later restore. */
-  void noteForkIn(Path folder) throws IOException {
-    if (kind.equals("FORKED") && !missing.isEmpty()) {
-      ForkNote.note(folder, missing.getLast().txid().term());
-    }
   }
 
   List<List<String>> lines() {

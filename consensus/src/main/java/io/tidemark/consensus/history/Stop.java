@@ -22,13 +22,6 @@ public record Stop(Kind kind, List<Missing> missing, String reason) {
     TAKEN_OVER
   }
 
-  /** The last term that is known to have committed on a side of the fork, or 0 for no fork. */
-  public long forkedTerm() {
-    return kind == Kind.FORKED
-        ? missing.stream().mapToLong(commit -> commit.id().term()).max().orElse(0)
-        : 0;
-  }
-
   public static Stop missing(List<Missing> missing) {
     return new Stop(
         Kind.MISSING,

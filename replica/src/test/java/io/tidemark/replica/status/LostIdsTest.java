@@ -7,7 +7,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TermHistory.Gap;
 import java.nio.ByteBuffer;
@@ -60,16 +59,6 @@ class LostIdsTest {
 
   /** A node committed 1.11, was set back, and went on in term 3. That side was then restored. */
   @Test
-  @KnownIssue(
-      value = "A restore with no word of a fork calls the other side's commits Invalid",
-      failsWith = "the other side's commit")
-  void soIsACommitOfAForkThatNobodyHadNoticed() {
-    assertThat(replicaStatus.finalStatus(new TxId(1, 11)))
-        .as("the other side's commit")
-        .isNotEqualTo(TxStatus.INVALID);
-  }
-
-  @Test
   void idsFromBeforeABackupWithoutTermsGetAnErrorThatClaimsNoLoss() {
     var restored = replicaStatus(TermHistory.EMPTY.afterGap(Gap.RESTORE, 900, 1), new TxId(900, 9));
     assertThat(restored.finalStatus(new TxId(1, 3))).isNull();
@@ -105,9 +94,9 @@ class LostIdsTest {
 
   /** The kept side went back to 1.2, and on from 2.3. The other side had committed 1.3. */
   @Test
-  void aRestoreThatKnowsOfAForkCallsNoOldIdInvalid() {
+  void aRestoreCallsNoOldIdInvalidSinceAForkMayHaveGoneUnnoticed() {
     TermHistory kept = TermHistory.EMPTY.with(1, 1).with(2, 3).with(4, 6);
-    TermHistory terms = kept.afterGap(Gap.RESTORE, 900, 8).knowingOfFork(1).with(901, 9);
+    TermHistory terms = kept.afterRestore(900, 8).with(901, 9);
     var restored = replicaStatus(terms, new TxId(901, 12));
 
     for (String id : List.of("1.3", "1.500", "2.2", "2.6", "3.4", "4.5", "4.8")) {
@@ -118,14 +107,6 @@ class LostIdsTest {
       assertThat(restored.status(TxId.parse(id))).isEqualTo(TxStatus.COMMITTED);
     }
     assertThat(restored.status(new TxId(900, 9))).isEqualTo(TxStatus.INVALID);
-  }
-
-  @Test
-  void aForkThatARecoveryHasEndedDoesNotAffectALaterRestore() {
-    TermHistory restored = TERMS.afterGap(Gap.RESTORE, 9000, 41);
-    assertThat(restored.knowingOfFork(0)).isEqualTo(restored);
-    assertThat(restored.knowingOfFork(1999)).isEqualTo(restored);
-    assertThat(restored.knowingOfFork(2000).isLost(new TxId(2000, 31))).isTrue();
   }
 
   @Test

@@ -111,10 +111,6 @@ public final class ArchiveCycle {
       if (!look(self(ancestry, replicaStatus), before)) {
         return BUSY_PAUSE;
       }
-      Stop stop = replicaStatus.stop();
-      if (stop != null && watch.allows(Use.WRITES)) {
-        Succession.of(archive).noteFork(stop.forkedTerm());
-      }
       if (watch.allows(Use.WRITES) && replicaStatus.serving() && followRecovery(replicaStatus)) {
         return Duration.ZERO;
       }

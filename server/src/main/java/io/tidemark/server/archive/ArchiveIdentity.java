@@ -47,9 +47,7 @@ record ArchiveIdentity(List<Entry> records, List<Entry> unproved, List<Entry> do
     LEFT("[0-9a-f]{64}"),
     /** It is moving here, until it has a {@link #HISTORY} record. The value is random. */
     ARRIVING("[0-9a-f]{64}"),
-    /**
-     * Its nodes have stopped at a fork. The value is the last term that either side is known by.
-     */
+    /** Releases before 0.5.0 noted a fork so, with a term. It is passed over. */
     FORKED("[0-9]{1,18}"),
     /** The retention or an administrator has given up the log through this sequence number. */
     LOST("[0-9]{1,18}");

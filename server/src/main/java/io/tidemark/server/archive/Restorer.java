@@ -221,7 +221,6 @@ public final class Restorer implements Restoration.Fate {
     Map<Bytes, Bytes> revoked = archive.revocations();
     return new Hindsight(
         revoked,
-        succession.forkedTerm(),
         succession.highestTerm(),
         UnsignedRevocations.among(revoked.keySet(), archive, signers));
   }

@@ -189,21 +189,6 @@ public final class Succession {
         .orElse(0);
   }
 
-  /** The last term in which a cluster that writes here was seen to have forked, or 0. */
-  public long forkedTerm() {
-    return identity.all(Kind.FORKED).stream()
-        .mapToLong(fork -> Long.parseLong(fork.value()))
-        .max()
-        .orElse(0);
-  }
-
-  /** Records a fork for later restores, which cannot see it in the side that they load. */
-  void noteFork(long term) throws IOException {
-    if (term > forkedTerm()) {
-      ArchiveIdentity.add(archive, Kind.FORKED, Long.toString(term), new byte[0]);
-    }
-  }
-
   /** Records that the archive's own incarnation goes on in another place. */
   public void leaveFor(URI url) throws IOException {
     byte[] text = url.toString().getBytes(UTF_8);

@@ -17,7 +17,6 @@ import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogWriter;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
-import io.tidemark.log.TermHistory.Gap;
 import io.tidemark.log.Vote;
 import io.tidemark.replica.answer.Revocations;
 import io.tidemark.server.config.Memory;
@@ -96,20 +95,19 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
    * What has become known since the restored point, and holds in the new cluster all the same.
    *
    * @param revoked rows of the table of revocations
-   * @param forkedTerm the last term in which the old history was seen to have forked, or 0
    * @param highestTerm the highest term that any cluster of this ID is known to have had, or 0
    * @param doubtful the keys of those rows for which nobody vouches, and where each was found
    */
   public record Hindsight(
-      Map<Bytes, Bytes> revoked, long forkedTerm, long highestTerm, Map<Bytes, String> doubtful) {
-    public static final Hindsight NONE = new Hindsight(Map.of(), 0, 0);
+      Map<Bytes, Bytes> revoked, long highestTerm, Map<Bytes, String> doubtful) {
+    public static final Hindsight NONE = new Hindsight(Map.of(), 0);
 
     /** The value of a revocation that a restore has taken from the cluster's folder. */
     public static final Bytes BY_RESTORE = Bytes.utf8(Revocations.BY_RESTORE);
 
     /** With no revocation in doubt. */
-    public Hindsight(Map<Bytes, Bytes> revoked, long forkedTerm, long highestTerm) {
-      this(revoked, forkedTerm, highestTerm, Map.of());
+    public Hindsight(Map<Bytes, Bytes> revoked, long highestTerm) {
+      this(revoked, highestTerm, Map.of());
     }
 
     /** All that either of the two knows. */
@@ -119,11 +117,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
       var inDoubt = new TreeMap<>(doubtful);
       inDoubt.putAll(more.doubtful);
       inDoubt.keySet().removeIf(key -> vouchesFor(key) || more.vouchesFor(key));
-      return new Hindsight(
-          all,
-          Math.max(forkedTerm, more.forkedTerm),
-          Math.max(highestTerm, more.highestTerm),
-          inDoubt);
+      return new Hindsight(all, Math.max(highestTerm, more.highestTerm), inDoubt);
     }
 
     /** The keys of all revocations but a restore's, which casts no doubt on what a node signed. */
@@ -233,8 +227,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
           restored = new Point(engine.position(), terms, LedgerTime.latestMillis(state));
         }
         Optional<Horizon> horizon = horizonPastLostFiles(engine);
-        start =
-            resume(engine, terms, term, since.revoked(), horizon).knowingOfFork(since.forkedTerm());
+        start = resume(engine, terms, term, since.revoked(), horizon);
         if (horizon.isPresent()) {
           // Files retire once no version can need them, so the history goes first.
           engine.finishLoad(engine.position());
@@ -338,7 +331,7 @@ public record Restoration(TxId restored, TxId position, TxId retired, @Nullable 
     long firstSeqno = restored.term() == term ? restored.seqno() : restored.seqno() + 1;
     // Nodes that were restored to different states differ in their hash, and so notice.
     return new LogPosition(
-        engine.flush(), hash.hash().asLong(), terms.afterGap(Gap.RESTORE, term, firstSeqno));
+        engine.flush(), hash.hash().asLong(), terms.afterRestore(term, firstSeqno));
   }
 
   /**

@@ -273,15 +273,6 @@ class ArchiveMoveTest {
   }
 
   @Test
-  void aForkIsRememberedWhenTheArchiveIsGivenUp() throws IOException {
-    Succession.of(source).noteFork(7);
-
-    moveTo(target).begin(inUse(source), 1, true);
-
-    assertThat(Succession.of(target).forkedTerm()).isEqualTo(7);
-  }
-
-  @Test
   void aClusterThatWasTakenOverGetsNoNewArchive() throws IOException {
     takeOver(source);
     var before = Map.copyOf(oldStore.objects);
@@ -324,9 +315,12 @@ class ArchiveMoveTest {
 
   @Test
   void aRecordThatIsMadeDuringAMoveComesAlong() throws IOException {
-    moveTo(target).from(inUse(source), () -> Succession.of(source).noteFork(7));
+    moveTo(target)
+        .from(
+            inUse(source),
+            () -> ArchiveIdentity.add(source, ArchiveIdentity.Kind.FORKED, "7", new byte[0]));
 
-    assertThat(Succession.of(target).forkedTerm()).isEqualTo(7);
+    assertThat(ArchiveIdentity.read(target).all(ArchiveIdentity.Kind.FORKED)).hasSize(1);
   }
 
   @Test

@@ -217,7 +217,7 @@ class RestorationTest {
                 Restoration.run(
                     new Restore(in),
                     network.certified("n1"),
-                    new Hindsight(Map.of(key, key), 0, 0),
+                    new Hindsight(Map.of(key, key), 0),
                     false,
                     UNJUDGED))
         .hasMessageContaining("n2 was revoked by name");
@@ -229,7 +229,7 @@ class RestorationTest {
   @Test
   void aRestoreAppliesNoUnsignedRevocationUnlessTheStateOrTheFolderHasIt() throws IOException {
     Bytes key = Bytes.utf8("name/south");
-    var archived = new Hindsight(Map.of(key, key), 0, 0, Map.of(key, "c/revoked/00"));
+    var archived = new Hindsight(Map.of(key, key), 0, Map.of(key, "c/revoked/00"));
     NodeConfig node = network.certified("n1");
 
     assertThatThrownBy(
@@ -240,7 +240,7 @@ class RestorationTest {
 
     var later = new Restore(new ByteArrayInputStream(backupThatRevokes(key)));
     assertThat(Restoration.run(later, node, archived, false, UNJUDGED).restored().seqno()).isOne();
-    assertThat(new Hindsight(Map.of(key, key), 0, 0).plus(archived).doubtful()).isEmpty();
+    assertThat(new Hindsight(Map.of(key, key), 0).plus(archived).doubtful()).isEmpty();
   }
 
   private byte[] backupThatRevokes(Bytes key) throws IOException {

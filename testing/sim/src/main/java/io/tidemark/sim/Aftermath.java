@@ -97,7 +97,7 @@ final class Aftermath {
   private Optional<Backup> sideOfAFork() {
     List<Node> sides =
         cluster.nodes().stream()
-            .filter(node -> Backup.forkedTermOf(node) > 0)
+            .filter(Backup::hasStoppedAtAFork)
             .filter(node -> node.machine().folder().engine().position().seqno() > 0)
             .toList();
     if (sides.isEmpty() || world.chance(0.5)) {

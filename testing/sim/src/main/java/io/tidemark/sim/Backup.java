@@ -29,17 +29,15 @@ record Backup(List<TxBatch> state, TermHistory terms, Point end) {
         branches.ancestorAt(branches.lastOn(node), position.seqno()));
   }
 
-  /** What a node that has stopped at a fork tells the archive and the operator. Otherwise 0. */
-  static long forkedTermOf(Node node) {
+  static boolean hasStoppedAtAFork(Node node) {
     Stop stop = node.replicaStatus().stop();
-    return stop == null ? 0 : stop.forkedTerm();
+    return stop != null && stop.kind() == Stop.Kind.FORKED && !stop.missing().isEmpty();
   }
 
   /** Empties all machines, restores one of them, and founds the cluster on that. */
   void restore(Cluster cluster, Branches branches) {
     World world = cluster.world();
     List<Machine> all = cluster.machines();
-    long forkedTerm = cluster.nodes().stream().mapToLong(Backup::forkedTermOf).max().orElse(0);
     all.forEach(Machine::powerOff);
     all.forEach(Machine::wipe);
     world.run(Duration.ofSeconds(1));
@@ -48,8 +46,7 @@ record Backup(List<TxBatch> state, TermHistory terms, Point end) {
     Machine.Folder folder = first.folder();
     folder.engine().replaceWith(state);
     long term = first.wallClock().toEpochMilli();
-    LogPosition mark =
-        Restoration.resume(folder.engine(), terms, term, Map.of()).knowingOfFork(forkedTerm);
+    LogPosition mark = Restoration.resume(folder.engine(), terms, term, Map.of());
     try (var files = SegmentedLog.open(folder.disk(), cluster.profile().log(), world.random(), 0)) {
       files.log().saveVote(new Vote(term, null));
       files.log().reset(mark);

@@ -33,7 +33,7 @@ class RestoreTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void aRestoreHasExactlyTheStateAtItsIdAndCallsEveryLaterIdLost(long seed, @TempDir Path folder)
+  void aRestoreHasExactlyTheStateAtItsIdAndCallsEveryOtherIdLost(long seed, @TempDir Path folder)
       throws IOException {
     var world = new World(seed, null);
     var cluster = new Cluster(world, Profile.random(world));
@@ -87,10 +87,10 @@ class RestoreTest {
     var replicaStatus =
         new ReplicaStatus(NEW_TERM, null, false, true, mark, mark, start.terms(), mark, 0);
     for (TxId id : history.issued()) {
-      if (id.compareTo(point) > 0) {
+      if (id.compareTo(point) <= 0 && history.status(id) == TxStatus.COMMITTED) {
+        assertThat(replicaStatus.status(id)).isEqualTo(TxStatus.COMMITTED);
+      } else if (id.compareTo(point) > 0 || id.term() >= start.terms().termAt(1)) {
         assertThatThrownBy(() -> replicaStatus.status(id)).hasMessageContaining("was lost");
-      } else if (id.term() >= start.terms().termAt(1)) {
-        assertThat(replicaStatus.status(id)).isEqualTo(history.status(id));
       }
     }
   }

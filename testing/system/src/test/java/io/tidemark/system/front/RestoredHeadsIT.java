@@ -67,20 +67,19 @@ class RestoredHeadsIT {
   }
 
   @Test
-  void aRestoreOfOneSideOfAForkCallsTheOtherSidesCommitLostToACallerWithoutHeads()
+  void aRestoreOfOneSideOfAnUnnoticedForkCallsTheOtherSidesCommitLostToACallerWithoutHeads()
       throws IOException {
     shell.ok(
         "tidemark init --dir live --own-disk --archive file://%s/archive live=127.0.0.1:%d"
             .formatted(shell.folder(), Ports.find(3)));
     String paid = forkAndBackUpTheSideThatLacksACommit();
 
-    // Each restore can learn of the fork in one way only.
-    assertRestoreCallsLost(paid, "by-archive", "", "");
-    assertRestoreCallsLost(paid, "by-option", "--no-archive", "--old-archive-lost --forked");
-    try (var _ = shell.start("tidemark start live/live-1/node.toml")) {
-      shell.eventually("tidemark status --dir live --no-heads", "has forked");
+    shell.ok("tidemark init --dir copy --from live copy=127.0.0.1:" + Ports.find(3));
+    TakeOver.acceptingLosses(shell, "tidemark restore saved copy/copy-1/node.toml");
+    try (var _ = shell.start("tidemark start copy/copy-1/node.toml")) {
+      awaitWrites("copy");
+      assertThat(curl("copy", "", "/v1/tx/" + paid).text("error")).isEqualTo("LOST");
     }
-    assertRestoreCallsLost(paid, "by-folder", "--no-archive", "--old-archive-lost");
   }
 
   /** Sets the machine and its archive back to an image. Returns the ID that was displaced. */
@@ -99,24 +98,8 @@ class RestoredHeadsIT {
     try (var _ = shell.start("tidemark start live/live-1/node.toml")) {
       awaitWrites("live");
       shell.ok("tidemark backup --dir live saved");
-      shell.eventually("tidemark tx --dir live --heads paid " + paid, "LOST");
-      shell.eventually("ls archive/*/identity", "-forked-");
     }
     return paid;
-  }
-
-  private void assertRestoreCallsLost(
-      String id, String cluster, String initOptions, String restoreOptions) throws IOException {
-    shell.ok(
-        "tidemark init --dir %s --from live %s copy=127.0.0.1:%d"
-            .formatted(cluster, initOptions, Ports.find(3)));
-    TakeOver.acceptingLosses(
-        shell, "tidemark restore %s saved %s/copy-1/node.toml".formatted(restoreOptions, cluster));
-    try (var _ = shell.start("tidemark start %s/copy-1/node.toml".formatted(cluster))) {
-      awaitWrites(cluster);
-      assertThat(curl(cluster, "", "/v1/tx/" + id).text("error")).as(cluster).isEqualTo("LOST");
-    }
-    deleteWitnesses();
   }
 
   private void awaitWrites(String cluster) {

@@ -3,13 +3,13 @@ package io.tidemark.system.operate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
-import io.tidemark.server.config.ConfigFile;
 import io.grpc.StatusException;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.api.Json;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
+import io.tidemark.server.config.ConfigFile;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import java.io.IOException;
 import java.net.URI;
@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,7 +55,10 @@ class RehearsalIT {
     shell.ok("tidemark put --dir real notes k early");
     shell.ok("tidemark backup --dir real saved");
     lateId =
-        Json.MAPPER.readTree(shell.ok("tidemark put --dir real --json notes k late")).get("txid").asText();
+        Json.MAPPER
+            .readTree(shell.ok("tidemark put --dir real --json notes k late"))
+            .get("txid")
+            .asText();
 
     int port = Ports.find(6);
     shell.ok("tidemark init --dir drill --from real --memory 256MiB east=127.0.0.1:" + port);
@@ -74,7 +76,8 @@ class RehearsalIT {
     nodes.forEach(Shell.Job::close);
     real.close();
     for (String node : drill.names()) {
-      LocalCluster.delete(ConfigFile.read(folder.resolve("drill/" + node + "/node.toml")).witness());
+      LocalCluster.delete(
+          ConfigFile.read(folder.resolve("drill/" + node + "/node.toml")).witness());
     }
   }
 
@@ -114,9 +117,15 @@ class RehearsalIT {
     assertThat(folder.resolve("kept")).hasContent(before);
 
     URI url = drill.node("east-1").url();
-    assertThat(curl("admin", url + "/v1/kv/notes/k -i")).doesNotContainIgnoringCase("tidemark-head");
+    assertThat(curl("admin", url + "/v1/kv/notes/k -i"))
+        .doesNotContainIgnoringCase("tidemark-head");
     String head =
-        before.lines().filter(line -> line.startsWith("head ")).findFirst().orElseThrow().substring(5);
+        before
+            .lines()
+            .filter(line -> line.startsWith("head "))
+            .findFirst()
+            .orElseThrow()
+            .substring(5);
     assertThat(curl("admin", url + "/v1/kv/notes/k -H 'Tidemark-Head: " + head + "'"))
         .contains(" 503", REFUSAL);
   }
@@ -140,10 +149,12 @@ class RehearsalIT {
   @Test
   void aBackupOfARehearsalCannotTakeOver() throws IOException {
     shell.ok("tidemark backup --dir drill rehearsed");
-    shell.ok("tidemark init --dir next --from drill --memory 256MiB east=127.0.0.1:" + Ports.find(3));
+    shell.ok(
+        "tidemark init --dir next --from drill --memory 256MiB east=127.0.0.1:" + Ports.find(3));
 
     Shell.Result refused =
-        shell.run("tidemark restore --take-over --old-nodes-stopped rehearsed next/east-1/node.toml");
+        shell.run(
+            "tidemark restore --take-over --old-nodes-stopped rehearsed next/east-1/node.toml");
 
     assertThat(refused.output()).contains("of a rehearsal");
     assertThat(refused.exitCode()).isNotZero();

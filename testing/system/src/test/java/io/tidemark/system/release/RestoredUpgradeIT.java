@@ -2,15 +2,15 @@ package io.tidemark.system.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.AfterEach;
-import java.util.List;
 import io.tidemark.lab.cluster.LocalCluster;
-import io.tidemark.server.config.ConfigFile;
 import io.tidemark.lab.cluster.Ports;
+import io.tidemark.server.config.ConfigFile;
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,7 +39,10 @@ class RestoredUpgradeIT {
     var shell = new Shell(folder);
     String archive = "file://" + Files.createDirectory(folder.resolve("archive"));
     int port = Ports.find(6);
-    shell.ok(previous + "init --dir old --memory 128MiB --own-disk --archive %s east=127.0.0.1:%d".formatted(archive, port));
+    shell.ok(
+        previous
+            + "init --dir old --memory 128MiB --own-disk --archive %s east=127.0.0.1:%d"
+                .formatted(archive, port));
     shell.ok(previous + "cert issue --dir old --role member north");
     try (var _ = shell.start(Shell.PATIENTLY + previous + "start old/east-1/node.toml")) {
       shell.eventually(previous + "status --dir old --json", WRITABLE);
