@@ -31,7 +31,7 @@ class LostIdsTest {
   }
 
   @Test
-  void idsUpToTheRestoredPointKeepTheirStatus() {
+  void idsUpToAnEarlierReleasesRestoreKeepTheirStatus() {
     for (String id : List.of("1.3", "1.10", "3.20", "900.25")) {
       assertThat(replicaStatus.status(TxId.parse(id))).isEqualTo(TxStatus.COMMITTED);
     }
