@@ -24,6 +24,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import io.tidemark.api.json.JsonCodecs;
 import io.tidemark.api.json.JsonConversion;
 import io.tidemark.api.json.JsonDocument;
+import io.tidemark.api.json.Strictness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -76,25 +77,6 @@ public final class Json {
               JsonConversion.ofText(Duration.class, Duration::parse),
               JsonConversion.ofText(TxId.class, TxId::parse),
               JsonConversion.ofBytes(Bytes.class, Bytes::wrap, Bytes::array)));
-
-  /** The three ways of reading. */
-  enum Strictness {
-    EXACT,
-    ARGUMENTS,
-    STORED;
-
-    private ObjectReader readerFor(Class<?> type) {
-      ObjectReader exact = READERS.get(type);
-      return switch (this) {
-        case EXACT -> exact;
-        case ARGUMENTS -> exact.withAttribute(StrictBinding.ONLY_FINITE, true);
-        case STORED ->
-            exact.withoutFeatures(
-                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-                DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
-      };
-    }
-  }
 
   /** Spares each read the mapper's search for its type. */
   private static final ClassValue<ObjectReader> READERS =
@@ -158,7 +140,7 @@ public final class Json {
 
   /** The same, for the store, which has already scanned the arguments for their fingerprint. */
   public static <T> T readArguments(JsonDocument json, Class<T> type) {
-    T ordinary = CODECS.tryRead(json, type, false);
+    T ordinary = CODECS.tryRead(json, type, Strictness.ARGUMENTS);
     return ordinary != null
         ? ordinary
         : readWithJackson(Bytes.wrap(json.source()), type, Strictness.ARGUMENTS);
@@ -166,26 +148,48 @@ public final class Json {
 
   /**
    * Like {@link #read}, for a row that another version of the application may have stored. A field
-   * that the type lacks is skipped, and a missing number is zero.
+   * that the type lacks is skipped, and a missing number is zero. Declare a field's former name
+   * with Jackson's {@code JsonAlias}, and a dropped field with {@code JsonIgnoreProperties}.
+   *
+   * @throws IllegalStateException if one object both has an undeclared field and lacks one of its
+   *     type's, as after a rename
    */
   public static <T> T readStored(Bytes json, Class<T> type) {
     return read(json, type, Strictness.STORED);
   }
 
+  /** Like {@link #readStored} with no check for renames, for a format whose names never change. */
+  public static <T> T readKnown(Bytes json, Class<T> type) {
+    return read(json, type, Strictness.KNOWN);
+  }
+
   private static <T> T read(Bytes json, Class<T> type, Strictness strictness) {
     T ordinary =
         CODECS.binds(type)
-            ? CODECS.tryRead(JsonDocument.scan(json.array()), type, strictness == Strictness.STORED)
+            ? CODECS.tryRead(JsonDocument.scan(json.array()), type, strictness)
             : null;
     return ordinary != null ? ordinary : readWithJackson(json, type, strictness);
   }
 
   static <T> T readWithJackson(Bytes json, Class<T> type, Strictness strictness) {
     try {
-      return bind(json, strictness.readerFor(type));
+      return bind(json, readerFor(type, strictness));
     } catch (TidemarkException e) {
       throw e.causedBy(json);
     }
+  }
+
+  private static ObjectReader readerFor(Class<?> type, Strictness strictness) {
+    ObjectReader exact = READERS.get(type);
+    return switch (strictness) {
+      case EXACT -> exact;
+      case ARGUMENTS -> exact.withAttribute(StrictBinding.ONLY_FINITE, true);
+      case STORED -> WholeObject.refusingRenames(readerFor(type, Strictness.KNOWN));
+      case KNOWN ->
+          exact.withoutFeatures(
+              DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+    };
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals")

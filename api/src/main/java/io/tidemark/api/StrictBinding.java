@@ -1,21 +1,16 @@
 package io.tidemark.api;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.BeanDescription;
 import com.fasterxml.jackson.databind.DeserializationConfig;
 import com.fasterxml.jackson.databind.DeserializationContext;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.KeyDeserializer;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
-import com.fasterxml.jackson.databind.deser.CreatorProperty;
-import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
 import com.fasterxml.jackson.databind.deser.std.MapEntryDeserializer;
 import com.fasterxml.jackson.databind.deser.std.StdKeyDeserializer;
@@ -26,7 +21,6 @@ import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +60,9 @@ final class StrictBinding extends BeanDeserializerModifier {
     if (usual instanceof MapEntryDeserializer) {
       return new KeyedMap(usual); // Or its key would count among those of a map around it.
     }
-    return usual instanceof BeanDeserializerBase fields && !primitivesOf(fields).isEmpty()
-        ? new WholeObject(usual)
+    // Jackson builds an inner class only through its own deserializer.
+    return usual instanceof BeanDeserializerBase && !bean.isNonStaticInnerClass()
+        ? new WholeObject(usual, bean)
         : usual;
   }
 
@@ -92,20 +87,6 @@ final class StrictBinding extends BeanDeserializerModifier {
     // A key that stays text can only repeat as a name, which the parser refuses.
     boolean staysText = type.hasRawClass(String.class) || type.isJavaLangObject();
     return usual instanceof StdKeyDeserializer && !staysText ? new DistinctKeys(usual) : usual;
-  }
-
-  /** The primitives that are set after construction. Jackson misses only a constructor's. */
-  private static Set<String> primitivesOf(BeanDeserializerBase fields) {
-    Set<String> names = new LinkedHashSet<>();
-    fields
-        .properties()
-        .forEachRemaining(
-            field -> {
-              if (field.getType().isPrimitive() && !(field instanceof CreatorProperty)) {
-                names.add(field.getName());
-              }
-            });
-    return names;
   }
 
   /** Takes only a JSON string, and only one that UTF-8 can store unchanged. */
@@ -253,54 +234,6 @@ final class StrictBinding extends BeanDeserializerModifier {
         throw JsonMappingException.from(context, "the key '" + name + "' repeats an earlier one");
       }
       return key;
-    }
-  }
-
-  /** An object of a class that is no record, whose primitives must all be given. */
-  private static final class WholeObject extends DelegatingDeserializer {
-    private static final long serialVersionUID = 1L;
-
-    WholeObject(JsonDeserializer<?> usual) {
-      super(usual);
-    }
-
-    @Override
-    protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> usual) {
-      return new WholeObject(usual);
-    }
-
-    @Override
-    public Object deserialize(JsonParser parser, DeserializationContext context)
-        throws IOException {
-      if (!parser.isExpectedStartObjectToken()
-          || !context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          || !(getDelegatee() instanceof BeanDeserializerBase fields)) {
-        return super.deserialize(parser, context);
-      }
-      Set<String> missing = primitivesOf(fields);
-      JsonStreamContext own = parser.getParsingContext();
-      var watched =
-          new JsonParserDelegate(parser) {
-            @Override
-            public @Nullable JsonToken nextToken() throws IOException {
-              JsonToken token = delegate.nextToken();
-              if (token == JsonToken.FIELD_NAME && getParsingContext().equals(own)) {
-                SettableBeanProperty field = fields.findProperty(currentName());
-                missing.remove(field == null ? "" : field.getName());
-              }
-              return token;
-            }
-
-            @Override
-            public @Nullable String nextFieldName() throws IOException {
-              return nextToken() == JsonToken.FIELD_NAME ? currentName() : null;
-            }
-          };
-      Object value = super.deserialize(watched, context);
-      if (!missing.isEmpty()) {
-        throw JsonMappingException.from(parser, missing.iterator().next() + " is missing");
-      }
-      return value;
     }
   }
 }

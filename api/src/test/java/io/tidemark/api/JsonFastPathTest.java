@@ -7,8 +7,8 @@ import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
-import io.tidemark.api.Json.Strictness;
 import io.tidemark.api.json.JsonDocument;
+import io.tidemark.api.json.Strictness;
 import io.tidemark.api.procedure.Decline;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -124,6 +124,7 @@ class JsonFastPathTest {
 
     assertAgrees(json, type, Strictness.EXACT, () -> Json.read(json, type));
     assertAgrees(json, type, Strictness.STORED, () -> Json.readStored(json, type));
+    assertAgrees(json, type, Strictness.KNOWN, () -> Json.readKnown(json, type));
     assertAgrees(
         json,
         type,
@@ -141,7 +142,10 @@ class JsonFastPathTest {
         Object value = outcomeOf(() -> Json.readWithJackson(json, type, Strictness.ARGUMENTS));
         if (type.isInstance(value)) {
           valid++;
-          fast += Json.CODECS.tryRead(JsonDocument.scan(json.array()), type, false) == null ? 0 : 1;
+          fast +=
+              Json.CODECS.tryRead(JsonDocument.scan(json.array()), type, Strictness.EXACT) == null
+                  ? 0
+                  : 1;
           assertThat(Json.CODECS.tryWrite(value)).as("%s", value).isNotNull();
         }
       }

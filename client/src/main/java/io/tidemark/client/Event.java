@@ -20,6 +20,6 @@ public record Event(String type, TxId txid, String cursor, Bytes json) {
 
   /** Binds the event to a record, and skips the fields that the record lacks. */
   public <T> T as(Class<T> record) {
-    return Json.readStored(json, record);
+    return Json.readKnown(json, record);
   }
 }

@@ -16,15 +16,15 @@ public sealed interface LedgerEvent {
   /** Reads an event's JSON. Returns null for a type that a later release has added. */
   static @Nullable LedgerEvent parse(String type, Bytes json) {
     return switch (type) {
-      case Paid.TYPE -> Json.readStored(json, Paid.class);
-      case Netted.TYPE -> Json.readStored(json, Netted.class);
-      case Held.TYPE -> Json.readStored(json, Held.class);
-      case HoldEnded.TYPE -> Json.readStored(json, HoldEnded.class);
-      case Funded.TYPE -> Json.readStored(json, Funded.class);
-      case Limited.TYPE -> Json.readStored(json, Limited.class);
-      case Frozen.TYPE -> Json.readStored(json, Frozen.class);
-      case Closed.TYPE -> Json.readStored(json, Closed.class);
-      case RulesSet.TYPE -> Json.readStored(json, RulesSet.class);
+      case Paid.TYPE -> Json.readKnown(json, Paid.class);
+      case Netted.TYPE -> Json.readKnown(json, Netted.class);
+      case Held.TYPE -> Json.readKnown(json, Held.class);
+      case HoldEnded.TYPE -> Json.readKnown(json, HoldEnded.class);
+      case Funded.TYPE -> Json.readKnown(json, Funded.class);
+      case Limited.TYPE -> Json.readKnown(json, Limited.class);
+      case Frozen.TYPE -> Json.readKnown(json, Frozen.class);
+      case Closed.TYPE -> Json.readKnown(json, Closed.class);
+      case RulesSet.TYPE -> Json.readKnown(json, RulesSet.class);
       default -> null;
     };
   }

@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 record CollectionCodec(JsonCodec items, IntFunction<Collection<@Nullable Object>> factory)
     implements JsonCodec {
   @Override
-  public Object read(JsonDocument in, int token, boolean isLenient) {
+  public Object read(JsonDocument in, int token, Strictness strictness) {
     LeftToJackson.unless(in.kind(token) == JsonDocument.Kind.ARRAY);
     Collection<@Nullable Object> all = factory.apply(in.size(token));
     for (int item = token + 1, end = in.next(token); item < end; item = in.next(item)) {
-      all.add(items.readOrNull(in, item, isLenient));
+      all.add(items.readOrNull(in, item, strictness));
     }
     return all;
   }

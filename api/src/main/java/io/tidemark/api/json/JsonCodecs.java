@@ -37,15 +37,11 @@ public final class JsonCodecs {
     return compiled.get(type).isPresent();
   }
 
-  /**
-   * The document as a value of the type, or null.
-   *
-   * @param isLenient whether unknown fields are skipped, and a missing number is zero
-   */
-  public <T> @Nullable T tryRead(JsonDocument json, Class<T> type, boolean isLenient) {
+  /** The document as a value of the type, or null. */
+  public <T> @Nullable T tryRead(JsonDocument json, Class<T> type, Strictness strictness) {
     JsonCodec codec = json.hasTokens() ? compiled.get(type).orElse(null) : null;
     try {
-      return codec == null ? null : type.cast(codec.read(json, JsonDocument.ROOT, isLenient));
+      return codec == null ? null : type.cast(codec.read(json, JsonDocument.ROOT, strictness));
     } catch (RuntimeException leftToJackson) {
       return null;
     }
@@ -79,7 +75,7 @@ public final class JsonCodecs {
     }
 
     @Override
-    public Object read(JsonDocument in, int token, boolean isLenient) {
+    public Object read(JsonDocument in, int token, Strictness strictness) {
       throw LeftToJackson.INSTANCE;
     }
 

@@ -13,8 +13,8 @@ public final class JsonConversion {
     this.codec =
         new JsonCodec() {
           @Override
-          public Object read(JsonDocument in, int token, boolean isLenient) {
-            return from.apply(scalar.read(in, token, isLenient));
+          public Object read(JsonDocument in, int token, Strictness strictness) {
+            return from.apply(scalar.read(in, token, strictness));
           }
 
           @Override

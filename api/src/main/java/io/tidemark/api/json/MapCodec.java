@@ -7,13 +7,13 @@ import org.jspecify.annotations.Nullable;
 /** A map whose keys are strings, as an object. */
 record MapCodec(JsonCodec values) implements JsonCodec {
   @Override
-  public Object read(JsonDocument in, int token, boolean isLenient) {
+  public Object read(JsonDocument in, int token, Strictness strictness) {
     LeftToJackson.unless(in.kind(token) == JsonDocument.Kind.OBJECT);
     Map<String, @Nullable Object> all = new LinkedHashMap<>();
     for (int name = token + 1, end = in.next(token); name < end; name = in.next(name + 1)) {
       String key = in.text(name);
       LeftToJackson.unless(!all.containsKey(key));
-      all.put(key, values.readOrNull(in, name + 1, isLenient));
+      all.put(key, values.readOrNull(in, name + 1, strictness));
     }
     return all;
   }

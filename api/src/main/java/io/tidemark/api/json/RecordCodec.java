@@ -99,7 +99,7 @@ final class RecordCodec implements JsonCodec {
   }
 
   @Override
-  public Object read(JsonDocument in, int token, boolean isLenient) {
+  public Object read(JsonDocument in, int token, Strictness strictness) {
     LeftToJackson.unless(in.kind(token) == Kind.OBJECT);
     @Nullable Object[] values = new Object[parameters.length];
     long given = 0;
@@ -108,24 +108,25 @@ final class RecordCodec implements JsonCodec {
     for (int name = token + 1, end = in.next(token); name < end; name = in.next(name + 1)) {
       index = indexOf(in, name, index + 1);
       if (index < 0) {
-        LeftToJackson.unless(isLenient && knowsEveryField);
+        LeftToJackson.unless(strictness.isLenient() && knowsEveryField);
         hasSkipped = true;
       } else {
         LeftToJackson.unless((given & (1L << index)) == 0);
         given |= 1L << index;
         if (in.kind(name + 1) != Kind.NULL) {
-          values[index] = parameters[index].codec().read(in, name + 1, isLenient);
+          values[index] = parameters[index].codec().read(in, name + 1, strictness);
         } else {
           LeftToJackson.unless(!parameters[index].refusesNull());
         }
       }
     }
     if (hasSkipped) {
+      LeftToJackson.unless(strictness == Strictness.KNOWN || Long.bitCount(given) == values.length);
       requireDistinctNames(in, token);
     }
     for (int i = 0; i < values.length; i++) {
       if (values[i] == null && parameters[i].zero() != null) {
-        LeftToJackson.unless(isLenient);
+        LeftToJackson.unless(strictness.isLenient());
         values[i] = parameters[i].zero();
       }
     }

@@ -19,7 +19,7 @@ enum ScalarCodec implements JsonCodec {
   private static final int SAFE_DIGITS = 18;
 
   @Override
-  public Object read(JsonDocument in, int token, boolean isLenient) {
+  public Object read(JsonDocument in, int token, Strictness strictness) {
     Kind kind = in.kind(token);
     return switch (this) {
       case STRING -> {

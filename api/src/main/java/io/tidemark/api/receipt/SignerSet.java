@@ -45,7 +45,7 @@ public record SignerSet(
   /** Reads signers from their JSON, which the head must name. That does not verify the head. */
   public static SignerSet namedBy(HeadNote head, Bytes json) {
     SavedText.require(head.hasLine(lineOf(json)), "the head does not name these signers");
-    return Json.readStored(json, SignerSet.class);
+    return Json.readKnown(json, SignerSet.class);
   }
 
   List<NoteKey> voters() {

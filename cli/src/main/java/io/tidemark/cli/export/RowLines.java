@@ -67,7 +67,7 @@ final class RowLines {
 
   private static @Nullable Row rowOf(Bytes json) {
     try {
-      Line line = Json.readStored(json, Line.class);
+      Line line = Json.readKnown(json, Line.class);
       return line.key == null || line.value == null || line.version == null
           ? null
           : new Row(Text.key(line.key), line.value, line.version);

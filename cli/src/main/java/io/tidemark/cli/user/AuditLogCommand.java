@@ -42,7 +42,7 @@ public final class AuditLogCommand extends ClientCommand {
             : KeyRange.ALL.after(Bytes.utf8(Act.keyPrefix(since.toInstant())));
     for (Row row :
         client().scan(Act.TABLE.name(), keys, hasMajority ? View.LINEARIZABLE : View.COMMITTED)) {
-      Act act = Json.readStored(row.value(), Act.class);
+      Act act = Json.readKnown(row.value(), Act.class);
       if (by == null || by.equals(act.by())) {
         ObjectNode line = Json.MAPPER.createObjectNode().put("txid", row.version().toString());
         line.setAll(Json.MAPPER.<ObjectNode>valueToTree(act));

@@ -65,7 +65,7 @@ public final class HotCommand extends ClientCommand {
     Throwable last = null;
     for (var node : asked.entrySet()) {
       try {
-        answers.add(Json.readStored(node.getValue().join(), HotKeysQuery.Answer.class));
+        answers.add(Json.readKnown(node.getValue().join(), HotKeysQuery.Answer.class));
       } catch (CompletionException e) {
         last = requireNonNull(e.getCause());
         remark("The races lost on %s are left out: %s".formatted(node.getKey(), last.getMessage()));

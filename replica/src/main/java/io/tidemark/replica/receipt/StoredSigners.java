@@ -26,7 +26,7 @@ public record StoredSigners(SignerSet signers, Bytes json) {
 
   static @Nullable StoredSigners read(Reader state, long number) {
     Bytes json = number == 0 ? null : state.get(TABLE, key("signers/", number));
-    return json == null ? null : new StoredSigners(Json.readStored(json, SignerSet.class), json);
+    return json == null ? null : new StoredSigners(Json.readKnown(json, SignerSet.class), json);
   }
 
   /** Does nothing if other signers have taken their number. */

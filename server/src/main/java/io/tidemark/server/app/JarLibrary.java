@@ -301,7 +301,7 @@ public final class JarLibrary implements Library {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*.json")) {
       for (Path file : newest(files)) {
         try {
-          var manifest = Json.readStored(Bytes.wrap(Files.readAllBytes(file)), Manifest.class);
+          var manifest = Json.readKnown(Bytes.wrap(Files.readAllBytes(file)), Manifest.class);
           if (manifest.jars().stream().allMatch(hash -> Files.exists(jar(hash)))) {
             manifests.put(MoreFiles.getNameWithoutExtension(file), manifest);
           }

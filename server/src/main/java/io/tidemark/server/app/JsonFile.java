@@ -41,6 +41,6 @@ record JsonFile(Class<?> type) implements Framing {
   private static <T> T parse(ByteBuffer body, Class<T> type) {
     byte[] bytes = new byte[body.remaining()];
     body.get(bytes);
-    return Json.readStored(Bytes.wrap(bytes), type);
+    return Json.readKnown(Bytes.wrap(bytes), type);
   }
 }

@@ -74,6 +74,6 @@ public final class ActsFile {
 
   private static Map.Entry<String, Act> parse(String line) {
     String[] parts = line.split(" ", 2);
-    return Map.entry(parts[0], Json.readStored(Bytes.utf8(parts[1]), Act.class));
+    return Map.entry(parts[0], Json.readKnown(Bytes.utf8(parts[1]), Act.class));
   }
 }

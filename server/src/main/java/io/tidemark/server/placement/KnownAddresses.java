@@ -27,7 +27,7 @@ public final class KnownAddresses {
   /** The book as a committed transaction left it. */
   public record Edition(TxId written, AddressBook book) {
     public static Edition parse(String json) {
-      return Json.readStored(Bytes.utf8(json), Edition.class);
+      return Json.readKnown(Bytes.utf8(json), Edition.class);
     }
 
     public String toJson() {

@@ -56,7 +56,7 @@ public final class NodeRegister implements Application {
   /** The placement in a state, for a cluster of this incarnation. */
   public static Placement placement(Reader state, long incarnation) {
     Bytes row = state.get(TABLE, PLACEMENT);
-    Placement stored = row == null ? Placement.NONE : Json.readStored(row, Placement.class);
+    Placement stored = row == null ? Placement.NONE : Json.readKnown(row, Placement.class);
     return stored.incarnation() == incarnation
         ? stored
         : new Placement(incarnation, null, List.of());
@@ -65,7 +65,7 @@ public final class NodeRegister implements Application {
   /** The address book in a state. */
   public static AddressBook addresses(Reader state) {
     Bytes row = state.get(TABLE, ADDRESSES);
-    return row == null ? AddressBook.EMPTY : Json.readStored(row, AddressBook.class);
+    return row == null ? AddressBook.EMPTY : Json.readKnown(row, AddressBook.class);
   }
 
   /** The transaction that wrote that book. This scans, and so costs more. */

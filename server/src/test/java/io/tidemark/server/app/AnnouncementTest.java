@@ -31,7 +31,7 @@ class AnnouncementTest {
             Maps.toMap(applications, _ -> versions));
     String row =
         Json.write(Deployment.NEW).asUtf8().replace("\"active\":\"", "\"active\":\"" + active);
-    Deployment deployment = Json.readStored(Bytes.utf8(row), Deployment.class);
+    Deployment deployment = Json.readKnown(Bytes.utf8(row), Deployment.class);
     var state =
         new ApplicationStatuses(TxId.ZERO, Maps.toMap(applications, _ -> deployment), false);
 

@@ -74,7 +74,7 @@ public record Deployment(
     SortedMap<String, Deployment> all = new TreeMap<>();
     for (Row row : state.scan(TABLE, KeyRange.ALL, Integer.MAX_VALUE)) {
       if (!row.key().equals(EPOCH) && !row.key().equals(WANTED)) {
-        all.put(row.key().asUtf8(), Json.readStored(row.value(), Deployment.class));
+        all.put(row.key().asUtf8(), Json.readKnown(row.value(), Deployment.class));
       }
     }
     return all;

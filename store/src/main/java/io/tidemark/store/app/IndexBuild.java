@@ -165,7 +165,7 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
     if (note == null || !part.startsWith(partPrefix(pass))) {
       return;
     }
-    Rest rest = Json.readStored(note, Rest.class);
+    Rest rest = Json.readKnown(note, Rest.class);
     var range = new KeyRange(rest.from(), rest.to());
     Bytes last = pass == Pass.ROWS ? rowsPage(tx, range) : entriesPage(tx, range);
     if (last == null) {
@@ -225,7 +225,7 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
 
   private Progress progress(Reader tx) {
     Bytes row = tx.get(NOTES, noteKey("progress"));
-    return row == null ? new Progress(Pass.ROWS, null) : Json.readStored(row, Progress.class);
+    return row == null ? new Progress(Pass.ROWS, null) : Json.readKnown(row, Progress.class);
   }
 
   private Bytes partPrefix(Pass pass) {

@@ -84,7 +84,7 @@ public final class StoredJars {
   }
 
   public static StoredVersion decode(Bytes row) {
-    return Json.readStored(row, StoredVersion.class);
+    return Json.readKnown(row, StoredVersion.class);
   }
 
   public static @Nullable StoredVersion find(Reader state, String version) {

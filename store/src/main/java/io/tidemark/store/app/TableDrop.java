@@ -36,7 +36,7 @@ public record TableDrop(boolean wasPlain, @Nullable Bytes after, long deleted) {
   /** The drop of this table, if it is under way. */
   static @Nullable TableDrop of(String table, Reader state) {
     Bytes row = state.get(TABLE, Bytes.utf8(table));
-    return row == null ? null : Json.readStored(row, TableDrop.class);
+    return row == null ? null : Json.readKnown(row, TableDrop.class);
   }
 
   /** Whether this is a plain table that is closed only until its drop ends. */
@@ -99,7 +99,7 @@ public record TableDrop(boolean wasPlain, @Nullable Bytes after, long deleted) {
   static void deletePage(StoredTransaction tx) {
     Row first = tx.scan(TABLE, KeyRange.ALL, 1).getFirst();
     String name = first.key().asUtf8();
-    TableDrop drop = Json.readStored(first.value(), TableDrop.class);
+    TableDrop drop = Json.readKnown(first.value(), TableDrop.class);
     Declaration declared = Objects.requireNonNull(Declaration.of(name, tx));
     var stored = new StoredTable(Table.of(name, declared.layout()));
     KeyRange rest = drop.after == null ? KeyRange.ALL : KeyRange.ALL.after(drop.after);

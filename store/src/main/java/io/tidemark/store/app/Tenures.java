@@ -150,7 +150,7 @@ final class Tenures {
     TxId changed = rowOf(Deployment.TABLE, application, state).version();
     return state.scan(TABLE, KeyRange.only(Bytes.utf8(UNMARKED + application)), 1).stream()
         .filter(mark -> mark.version().equals(changed))
-        .map(mark -> Json.readStored(mark.value(), Long.class))
+        .map(mark -> Json.readKnown(mark.value(), Long.class))
         .findAny()
         .orElse(changed.seqno());
   }
@@ -178,16 +178,16 @@ final class Tenures {
         String table = key.substring(BEGUN.length(), key.lastIndexOf('/'));
         catalog
             .past()
-            .held(table, Json.readStored(row.value(), Before.class).application(), seqno - 1);
+            .held(table, Json.readKnown(row.value(), Before.class).application(), seqno - 1);
       } else if (key.startsWith(LEFT)) {
-        Mark mark = Json.readStored(row.value(), Mark.class);
+        Mark mark = Json.readKnown(row.value(), Mark.class);
         String table = key.substring(LEFT.length());
         catalog.past().left(former(table, mark.application(), mark.version(), seqno, library));
         if (TableDrop.of(table, state) != null) {
           catalog.past().dropping(table);
         }
       } else if (key.startsWith(SILENCED)) {
-        Mark mark = Json.readStored(row.value(), Mark.class);
+        Mark mark = Json.readKnown(row.value(), Mark.class);
         String table = key.substring(SILENCED.length(), key.lastIndexOf('/'));
         catalog.past().silenced(former(table, mark.application(), mark.version(), seqno, library));
       }
@@ -207,7 +207,7 @@ final class Tenures {
 
   private static @Nullable Mark find(String key, Reader state) {
     Bytes row = state.get(TABLE, Bytes.utf8(key));
-    return row == null ? null : Json.readStored(row, Mark.class);
+    return row == null ? null : Json.readKnown(row, Mark.class);
   }
 
   private static boolean declares(Application part, String table) {

@@ -257,7 +257,7 @@ public final class Upgrades {
           name,
           tx -> {
             Bytes row = tx.get(Deployment.TABLE, Bytes.utf8(application));
-            if (row != null && Json.readStored(row, Deployment.class).equals(planned)) {
+            if (row != null && Json.readKnown(row, Deployment.class).equals(planned)) {
               body.accept(tx);
             }
           });

@@ -47,7 +47,7 @@ public final class StoredTree {
   /** Null until the tree has been begun. */
   public static @Nullable Beginning beginning(Reader state) {
     Bytes value = state.get(TABLE, START);
-    return value == null ? null : Json.readStored(value, Beginning.class);
+    return value == null ? null : Json.readKnown(value, Beginning.class);
   }
 
   /**

@@ -139,7 +139,7 @@ final class PostModel {
         rows.put(table, changed);
         writes.add(new Written(table, key, value));
       } else if (table.equals(Deployment.TABLE.name()) && key.equals(Post.NAME)) {
-        active = Json.readStored(valueAt(batch), Deployment.class).active();
+        active = Json.readKnown(valueAt(batch), Deployment.class).active();
       }
     }
     writes.removeIf(write -> !isOfPost(write.table));

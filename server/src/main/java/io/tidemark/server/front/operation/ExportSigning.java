@@ -66,6 +66,6 @@ final class ExportSigning {
       throw TidemarkException.forbidden(
           "no node in good standing has read the export so far; repeat it");
     }
-    return Json.readStored(Bytes.utf8(statement.substring(PROGRESS.length())), Progress.class);
+    return Json.readKnown(Bytes.utf8(statement.substring(PROGRESS.length())), Progress.class);
   }
 }

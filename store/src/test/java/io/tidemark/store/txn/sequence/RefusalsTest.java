@@ -246,7 +246,16 @@ class RefusalsTest {
   }
 
   @Test
-  void badJsonInsideAnArgumentStillIs() {
+  void aCallThatReadsARenamedFieldFails() {
+    put(0, 1, "{\"cents\":700}");
+
+    Reply reply = call("", (tx, _) -> Json.readStored(tx.get(ROWS, Bytes.ofLong(0)), Stored.class));
+
+    assertThat(refusal(reply).code()).isEqualTo(ErrorCode.PROCEDURE_FAILED);
+  }
+
+  @Test
+  void badJsonInsideAnArgumentIsTheCallersFault() {
     put(0, 1, "{\"amount\":1}");
     Reply reply =
         call(

@@ -302,7 +302,7 @@ class RequestsTest {
   private List<Act> acts() {
     try (var state = leader.store.snapshot()) {
       return state.scan(Act.TABLE, KeyRange.ALL, 10).stream()
-          .map(row -> Json.readStored(row.value(), Act.class))
+          .map(row -> Json.readKnown(row.value(), Act.class))
           .toList();
     }
   }

@@ -52,7 +52,8 @@ class ApplicationUpgradeIT {
       shell.ok("tidemark transfer-leader --dir c east-1");
       shell.ok("tidemark app activate --dir c " + second.substring(0, 12));
       assertIndexed(client);
-      shell.ok("tidemark app activate --dir c " + first);
+      assertThat(shell.ok("tidemark app activate --dir c " + first))
+          .contains("erases the fields of newer ones");
       assertIndexed(client);
 
       restart(cluster, "central-1");

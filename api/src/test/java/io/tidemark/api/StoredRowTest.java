@@ -1,0 +1,131 @@
+package io.tidemark.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One version of an application reads what another has stored. */
+class StoredRowTest {
+  private static final Bytes ROW = json("{'to':'b','amount':700}");
+
+  record Renamed(String to, long cents) {}
+
+  record RenamedText(String payee, long amount) {}
+
+  record RenamedBoxed(String to, Long cents) {}
+
+  static final class RenamedInAClass {
+    public String to = "";
+    public long cents;
+  }
+
+  record Declared(String to, @JsonAlias("amount") long cents) {}
+
+  record Added(String to, long amount, long fee, @Nullable String note) {}
+
+  record Dropped(long amount) {}
+
+  @JsonIgnoreProperties("to")
+  record DroppedAndAdded(long amount, long fee) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+  @JsonSubTypes(@JsonSubTypes.Type(Cheque.class))
+  sealed interface Order {}
+
+  record Cheque(long cents) implements Order {}
+
+  record Line(@Nullable List<Renamed> payments, @Nullable Map<String, Order> orders) {}
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {Renamed.class, RenamedText.class, RenamedBoxed.class, RenamedInAClass.class})
+  void aRenamedFieldIsAnError(Class<?> type) {
+    assertThatThrownBy(() -> Json.readStored(ROW, type))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContainingAll(type.getName(), "@JsonAlias", "@JsonIgnoreProperties");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'payments':[{'to':'a','cents':1},{'to':'b','amount':700}]}",
+        "{'payments':[{'amount':{'cents':700,'to':'b'},'to':'b'}]}",
+        "{'orders':{'a/1':{'kind':'Cheque','amount':700}}}",
+        "{'orders':{'a/1':{'amount':[700],'kind':'Cheque'}}}"
+      })
+  void aRenamedFieldIsAnErrorAtAnyDepth(String row) {
+    assertThatThrownBy(() -> Json.readStored(json(row), Line.class))
+        .hasMessageContainingAll("has the field \"amount\"", "not its field \"cents\"");
+  }
+
+  @Test
+  void aDeclaredFormerNameIsReadAndTheNewOneIsWritten() {
+    Declared read = Json.readStored(json("{'to':'b','amount':700,'gone':1}"), Declared.class);
+
+    assertThat(Json.write(read)).isEqualTo(json("{'to':'b','cents':700}"));
+  }
+
+  @Test
+  void addingOrDroppingAFieldNeedsNoDeclaration() {
+    assertThat(Json.readStored(ROW, Added.class)).isEqualTo(new Added("b", 700, 0, null));
+    assertThat(Json.readStored(ROW, Dropped.class)).isEqualTo(new Dropped(700));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kind':'Cheque','gone':{'a':1},'cents':7}",
+        "{'gone':[1],'cents':7,'kind':'Cheque'}",
+        "{'cents':7,'kind':'Cheque','gone':1}"
+      })
+  void aFieldMayBeDroppedFromOneObjectWhileAnotherLacksOne(String order) {
+    assertThat(Json.readStored(json("{'orders':{'a/1':" + order + "}}"), Line.class))
+        .isEqualTo(new Line(null, Map.of("a/1", new Cheque(7))));
+  }
+
+  @Test
+  void aDeclaredDropGoesWithAnAddedField() {
+    assertThat(Json.readStored(ROW, DroppedAndAdded.class)).isEqualTo(new DroppedAndAdded(700, 0));
+  }
+
+  record Wrapping(long fee, @JsonUnwrapped Dropped payment) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Pair(String to, long amount) {}
+
+  record WithTotal(long amount, @Nullable String note) {
+    public long getTotal() {
+      return amount;
+    }
+  }
+
+  @Test
+  void aRowThatJacksonShapesOtherwiseReadsAsItWasWritten() {
+    for (Object row :
+        List.of(new Wrapping(1, new Dropped(7)), new Pair("b", 7), new WithTotal(7, null))) {
+      assertThat(Json.readStored(Json.write(row), row.getClass())).isEqualTo(row);
+    }
+  }
+
+  @Test
+  void readingOnlyTheKnownFieldsSuspectsNoRename() {
+    assertThat(Json.readKnown(ROW, Renamed.class)).isEqualTo(new Renamed("b", 0));
+    assertThat(Json.readKnown(ROW, RenamedInAClass.class).to).isEqualTo("b");
+  }
+
+  private static Bytes json(String text) {
+    return Bytes.utf8(text.replace('\'', '"'));
+  }
+}
