@@ -36,6 +36,14 @@ Three first guesses were wrong, and were caught on paper.
 
 A folder knows the term of the last recovery but not its cut. If no archive has that cut either, any earlier point may have been given up, so it needs `--given-up`.
 
+## What the first hour of testing found
+
+An independent tester (a model) and the model test of chains found three gaps, all in what the gate was told and none in its rule.
+
+- The old cluster's archive had to be readable only for a backup, as in 0.4.0. With it unmounted, a take-over from an older mirror needed no option, and dropped 20 payments. Now every take-over needs it, or `--old-archive-lost`.
+- "A take-over that some archive records" was too wide. A rehearsal with an archive of its own records one there, and that excused production's commits. Now a record excuses only the commits of its own place, unless an operator ordered it.
+- If the archive had moved to a place that was then lost, the old place could not be taken over at all. A move and a successor are now followed by one rule.
+
 ## Saying the ID before the load
 
 A restore to a time used to find its cut during the replay. To print it first, `TimeCut.find` searches the log by halves, about 30 chunks for a billion transactions.

@@ -13,6 +13,6 @@ Each process had its own list of hosts and its own logbooks. After `init --from`
 
 **Not chosen.** Exempting `/etc/tidemark/node.toml`: an operator who runs the manual's line on the wrong machine puts the files just there.
 
-**Test.** `SetUpIT.norIntoACopyOfThatNodesFilesUnlessTheClusterCannotServeWithoutIt`, seen to fail without the fix. The test before it made this very restore, and now gives `--here`.
+**Test.** `SetUpIT.aRestoreIntoACopyOfAnotherMachinesFilesIsRefusedUnlessTheClusterCannotServeWithoutIt`, seen to fail without the fix. The test before it made this very restore, and now gives `--here`.
 
 **Cost.** After a plain `init`, a restore behind NAT or in a container needs `--here`, also in a script that was written for 0.1.0.

@@ -9,12 +9,8 @@ import io.tidemark.cli.user.SignatureOptions;
 import io.tidemark.cli.user.Text;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.replica.founding.FoundingOrder;
-import io.tidemark.server.archive.Archive;
-import io.tidemark.server.archive.ArchiveRestore;
-import io.tidemark.server.archive.AtOnce;
 import io.tidemark.server.archive.Restorer;
 import io.tidemark.server.audit.ActsFile;
-import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
@@ -38,7 +34,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -145,7 +140,12 @@ public final class RestoreCommand implements Callable<Integer> {
           archive == null
               ? fromBackup(
                   config, since, signers(config).knowingRevoked(archived.distrusted()), restorer)
-              : fromArchive(archive, config, since, restorer);
+              : restorer.fromArchive(
+                  new Restorer.Target(to, incarnation, retiresDamaged),
+                  config,
+                  signers(config),
+                  since,
+                  progress());
       String source = archive == null ? files.getFirst().toString() : archive.toString();
       new ActsFile(new FileDisk(config.data()))
           .leave(
@@ -236,36 +236,6 @@ public final class RestoreCommand implements Callable<Integer> {
       return done;
     } catch (FormatException e) {
       throw new IOException(files.getFirst() + ": " + e.getMessage(), e);
-    }
-  }
-
-  private Restoration fromArchive(URI url, NodeConfig config, Hindsight since, Restorer restorer)
-      throws IOException {
-    ArchiveConfig own = config.archive();
-    if (own == null || config.incarnation() == 0) {
-      throw new IOException(
-          "restoring an archive takes a new cluster with the old one's key; make it with 'tidemark"
-              + " init --dir NEW --from OLD'");
-    }
-    Archive source = Archive.open(new ArchiveConfig(url, own.key()).url(), own.key(), config);
-    try (var _ = source.store();
-        var helpers = Executors.newCachedThreadPool()) {
-      ArchiveRestore restore = restorer.plan(source.checkedBy(signers(config)), to, incarnation);
-      restorer.judge(restore.preview());
-      if (retiresDamaged) {
-        restore.goWithoutLostRecord();
-      }
-      return Restoration.run(
-          config,
-          Restoration.firstTerm(config, since.highestTerm()),
-          since,
-          engine ->
-              restore.into(
-                  engine,
-                  config.data().resolve("restored-state"),
-                  AtOnce.withinHeap(helpers),
-                  progress()),
-          restorer);
     }
   }
 

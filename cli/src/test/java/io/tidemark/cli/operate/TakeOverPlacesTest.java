@@ -73,6 +73,30 @@ class TakeOverPlacesTest {
   }
 
   @Test
+  void aMirrorDoesNotStandInForAnArchiveThatCannotBeRead(@TempDir Path temp) throws IOException {
+    begin(temp, "A", "M");
+    Files.move(temp.resolve("A"), temp.resolve("unmounted"));
+
+    assertThatIOException()
+        .isThrownBy(() -> takeOver(temp, "unaware", "M", "A"))
+        .withMessageContaining("--old-archive-lost");
+    assertThat(temp.resolve("A")).doesNotExist();
+    takeOver(temp, "aware", "M", "C", true);
+  }
+
+  @Test
+  void thePlaceThatAMoveLeftIsTakenOverOnceTheNewPlaceIsDeclaredLost(@TempDir Path temp)
+      throws IOException {
+    begin(temp, "A");
+    successionAt(temp, "A", temp.resolve("old/a-1/node.toml")).leaveFor(place(temp, "lost"));
+
+    assertThatIOException()
+        .isThrownBy(() -> takeOver(temp, "unaware", "A", "C"))
+        .withMessageContaining("--old-archive-lost");
+    takeOver(temp, "aware", "A", "C", true);
+  }
+
+  @Test
   void aMirrorThatWasRestoredFromCanBeTakenOverLater(@TempDir Path temp) throws IOException {
     begin(temp, "A", "M");
     takeOver(temp, "first", "M", "A");

@@ -7,10 +7,10 @@ import io.tidemark.server.transfer.Restoration.Point;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +33,12 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
   /**
    * What one archive, or the folder, knows.
    *
-   * @param takeOvers the first terms of the restores that it records as real
+   * @param takeOvers the first terms of the restores that have succeeded this place's history. A
+   *     rehearsal records one too, in an archive of its own
+   * @param declared those that an operator ordered, which succeed the history of every place
    */
-  record Evidence(String source, TxId lastCommit, List<Break> breaks, Set<Long> takeOvers) {
+  record Evidence(
+      String source, TxId lastCommit, List<Break> breaks, Set<Long> takeOvers, Set<Long> declared) {
     static Evidence in(Archive place, String source) throws IOException {
       ArchiveIdentity identity = ArchiveIdentity.read(place);
       var succession = new Succession(place, identity);
@@ -54,17 +57,18 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
       for (Epochs.Recovery recovery : epochs.recoveries()) {
         breaks.add(new Break(source, "recovery", recovery.term(), recovery.cut()));
       }
+      Set<Long> takeOvers = new HashSet<>();
+      Set<Long> declared = new HashSet<>();
       for (Succession.TakeOver each : succession.takeOvers()) {
-        if (identity.historyOf(each.incarnation()).isPresent()
-            && identity.first(ArchiveIdentity.Kind.DECLARED, each.incarnation()).isPresent()) {
-          breaks.add(new Break(source, "take-over", each.firstTerm(), each.restored()));
+        takeOvers.add(each.firstTerm());
+        if (identity.first(ArchiveIdentity.Kind.DECLARED, each.incarnation()).isPresent()) {
+          declared.add(each.firstTerm());
+          if (identity.historyOf(each.incarnation()).isPresent()) {
+            breaks.add(new Break(source, "take-over", each.firstTerm(), each.restored()));
+          }
         }
       }
-      Set<Long> takeOvers =
-          succession.takeOvers().stream()
-              .map(Succession.TakeOver::firstTerm)
-              .collect(Collectors.toSet());
-      return new Evidence(source, last, breaks, takeOvers);
+      return new Evidence(source, last, breaks, takeOvers, declared);
     }
 
     static Evidence inFolder(ParentCluster parent, @Nullable SeenArchive seen) {
@@ -75,17 +79,20 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
           parent.recoveryTerm() == 0
               ? List.of()
               : List.of(new Break(source, "recovery", parent.recoveryTerm(), null)),
+          Set.of(),
           Set.of());
     }
   }
 
   static RestoreGate judge(Point point, List<Evidence> known) {
     long restoredIn = point.terms().incarnation().term();
-    boolean wasReal = known.stream().anyMatch(each -> each.takeOvers.contains(restoredIn));
+    boolean wasReal = known.stream().anyMatch(each -> each.declared.contains(restoredIn));
     List<Break> breaks = known.stream().flatMap(each -> each.breaks.stream()).toList();
     return new RestoreGate(
         known.stream()
-            .filter(each -> drops(point, each.lastCommit, wasReal))
+            .filter(
+                each ->
+                    drops(point, each.lastCommit, wasReal || each.takeOvers.contains(restoredIn)))
             .max(Comparator.comparing(Evidence::lastCommit))
             .orElse(null),
         breaks.stream().filter(each -> gaveUp(each, point.id(), breaks)).findFirst().orElse(null));
@@ -95,7 +102,7 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
    * Whether the restored history lacks a commit, which nobody has given up yet. A higher term does
    * not show that: a backup of a cluster that was restored beside production has one too.
    *
-   * @param wasReal whether the history's own last restore is recorded as a take-over
+   * @param wasReal whether the history's own last restore took over from the commit's cluster
    */
   private static boolean drops(Point point, TxId commit, boolean wasReal) {
     TermHistory terms = point.terms();

@@ -1,5 +1,7 @@
 package io.tidemark.server.archive;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
@@ -22,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +116,7 @@ public final class Restorer implements Restoration.Fate {
   public Hindsight survey(Signers signers) throws IOException {
     SeenArchive seen = folder.seen;
     URI lastKnown = seen == null ? null : seen.url();
-    boolean needsParent = order.takesOver && order.source == null && !order.isOldArchiveLost;
+    boolean needsParent = order.takesOver && !order.isOldArchiveLost;
     if (heir == null) {
       if (needsParent && lastKnown != null) {
         throw new IOException(
@@ -126,7 +129,7 @@ public final class Restorer implements Restoration.Fate {
       }
       return Hindsight.NONE;
     }
-    if (needsParent && seen == null) {
+    if (needsParent && seen == null && order.source == null) {
       throw new IOException(
           "this folder does not say where the old cluster's archive is. That has the latest"
               + " revocations, and it stops the old cluster. Restore from it, or give --old-archive-lost");
@@ -147,12 +150,12 @@ public final class Restorer implements Restoration.Fate {
   }
 
   /**
-   * If an earlier successor has left the source for an archive of its own, only that other place
-   * has its commits, and can stop it.
+   * If the archive has moved on from the source, or an earlier successor has left that for a place
+   * of its own, only the last place has all commits, and can stop the cluster that ran last.
    */
   private void findSource(Heir heir, URI source) throws IOException {
     reached.add(source);
-    if (!heir.visit(source, archive -> Succession.of(archive).leadsToASuccessor())) {
+    if (heir.visit(source, archive -> Succession.of(archive).isEmpty())) {
       parents.add(source);
       return;
     }
@@ -161,7 +164,7 @@ public final class Restorer implements Restoration.Fate {
     } catch (IOException e) {
       if (order.takesOver && !order.isOldArchiveLost) {
         throw new IOException(
-            ("another restore has taken %s over, and its archive cannot be read (%s). Bring that"
+            ("the archive has gone on from %s to a place that cannot be read (%s). Bring that"
                     + " back, or give --old-archive-lost")
                 .formatted(source, e.getMessage()),
             e);
@@ -190,7 +193,7 @@ public final class Restorer implements Restoration.Fate {
     } catch (IOException e) {
       if (isNeeded) {
         throw new IOException(
-            ("the old cluster's archive %s cannot be read: %s. It has the latest revocations, and"
+            ("the old cluster's archive %s cannot be read: %s. It has the latest commits and revocations, and"
                     + " it stops the old cluster. Bring it back, or give --old-archive-lost")
                 .formatted(lastKnown, e.getMessage()),
             e);
@@ -233,13 +236,43 @@ public final class Restorer implements Restoration.Fate {
     return new OldNodes(folder.parent, folder.members);
   }
 
+  /** Where an archive's restore ends, and what it may do without. */
+  public record Target(@Nullable String to, @Nullable Long incarnation, boolean retiresDamaged) {}
+
+  /** The steps after the survey, for a restore from an archive into this node's data folder. */
+  public Restoration fromArchive(
+      Target target, NodeConfig config, Signers signers, Hindsight since, Consumer<String> progress)
+      throws IOException {
+    if (heir == null) {
+      throw new IOException(
+          "restoring an archive takes a new cluster with the old one's key; make it with 'tidemark"
+              + " init --dir NEW --from OLD'");
+    }
+    Archive source = heir.places().open(requireNonNull(order.source));
+    try (var _ = source.store();
+        var helpers = Executors.newCachedThreadPool()) {
+      ArchiveRestore restore = plan(source.checkedBy(signers), target.to, target.incarnation);
+      judge(restore.preview());
+      if (target.retiresDamaged) {
+        restore.goWithoutLostRecord();
+      }
+      Path scratch = config.data().resolve("restored-state");
+      return Restoration.run(
+          config,
+          Restoration.firstTerm(config, since.highestTerm()),
+          since,
+          engine -> restore.into(engine, scratch, AtOnce.withinHeap(helpers), progress),
+          this);
+    }
+  }
+
   /**
    * Finds what to load from the source.
    *
    * @param to an ID or a time, or null for the archive's end
    * @param incarnation whose end or time is meant, or null for the real cluster's
    */
-  public ArchiveRestore plan(Archive source, @Nullable String to, @Nullable Long incarnation)
+  ArchiveRestore plan(Archive source, @Nullable String to, @Nullable Long incarnation)
       throws IOException {
     if (to != null && to.matches("[0-9.]+")) {
       TxId id = TxId.parse(to);

@@ -218,18 +218,6 @@ public final class Succession {
     return !departuresOf(archive.incarnation()).isEmpty();
   }
 
-  /** Whether the place was left only by successors that archive elsewhere, and not by a move. */
-  boolean leadsToASuccessor() {
-    List<Long> gone =
-        departures().stream()
-            .map(ArchiveIdentity.Entry::incarnation)
-            .filter(each -> !isSucceeded(each))
-            .toList();
-    return !gone.isEmpty()
-        && gone.stream()
-            .allMatch(each -> takeOverBy(each).isPresent() && identity.historyOf(each).isEmpty());
-  }
-
   /** Where it has gone on, as far as those records can be read. */
   List<URI> nextPlaces() throws IOException {
     List<URI> urls = new ArrayList<>();

@@ -42,8 +42,16 @@ class RestoreGateTest {
   }
 
   @Test
+  void theRecordThatARehearsalLeftInItsOwnArchiveExcusesNoCommitOfProduction() {
+    var own = new Evidence("own", TxId.parse("9000.50"), List.of(), Set.of(9000L), Set.of());
+
+    assertThat(needs("9000.50", RESTORED, own, knows("1.30"))).containsExactly("--give-up 1.30");
+  }
+
+  @Test
   void whatAnEarlierTakeOverOrRecoveryGaveUpIsNotNamedAgain() {
-    var recorded = new Evidence("own", TxId.parse("9000.50"), List.of(), Set.of(9000L));
+    var recorded =
+        new Evidence("own", TxId.parse("9000.50"), List.of(), Set.of(9000L), Set.of(9000L));
 
     assertThat(needs("9000.50", RESTORED, knows("1.30"), recorded)).isEmpty();
     assertThat(needs("1001.50", FIRST.afterRecovery(1001, 21, 1), knows("1.30"))).isEmpty();
@@ -73,7 +81,7 @@ class RestoreGateTest {
   }
 
   private static Evidence knows(String lastCommit, Break... breaks) {
-    return new Evidence("it", TxId.parse(lastCommit), List.of(breaks), Set.of());
+    return new Evidence("it", TxId.parse(lastCommit), List.of(breaks), Set.of(), Set.of());
   }
 
   private static Point point(String id, TermHistory terms) {

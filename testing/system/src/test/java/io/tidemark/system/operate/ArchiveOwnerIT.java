@@ -100,7 +100,8 @@ class ArchiveOwnerIT {
               .formatted(url("own"), Ports.find(3)));
       shell.ok("mv archive unmounted");
 
-      String restore = "tidemark restore new/east-1/node.toml --archive " + url("mirror");
+      String restore =
+          "tidemark restore new/east-1/node.toml --old-archive-lost --archive " + url("mirror");
       assertThat(TakeOver.acceptingLosses(shell, restore))
           .contains("the old cluster's folder", "is LOST", "could not be used");
 

@@ -54,7 +54,10 @@ class RestoreFromCopyIT {
     shell.ok("mv archive renamed");
     assertThat(
             shell
-                .run(restore.formatted("to-renamed", folder.resolve("copy").toUri()) + takeOver)
+                .run(
+                    restore.formatted("to-renamed", folder.resolve("copy").toUri())
+                        + takeOver
+                        + " --old-archive-lost")
                 .output())
         .as("with the archive under the new cluster's own URL")
         .contains("is LOST", "is refused", "--give-up");

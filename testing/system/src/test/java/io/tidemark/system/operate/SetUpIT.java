@@ -137,7 +137,8 @@ class SetUpIT {
   }
 
   @Test
-  void norIntoACopyOfThatNodesFilesUnlessTheClusterCannotServeWithoutIt() throws IOException {
+  void aRestoreIntoACopyOfAnotherMachinesFilesIsRefusedUnlessTheClusterCannotServeWithoutIt()
+      throws IOException {
     shell.ok("tidemark init --dir d --data data east=192.0.2.1");
     shell.ok("cp -r d/east-1 copy");
     Shell.Result refused = shell.run(RESTORE + "copy/node.toml");
@@ -147,7 +148,7 @@ class SetUpIT {
 
     shell.ok("tidemark init --dir next --from d");
     shell.ok("cp -r next/east-1 successor");
-    shell.ok(RESTORE + "--unsigned successor/node.toml");
+    shell.ok(RESTORE + "--old-nodes-stopped --unsigned successor/node.toml");
   }
 
   @Test

@@ -126,6 +126,18 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
+  /** The commands decide nothing about whose an archive is. They ask one class for each act. */
+  @Test
+  void theCommandsKnowOnlyTheArchivesFrontDoors() {
+    String doors = "Restorer|Mover|ArchiveKey|OwnDisk|ParentCluster|SeenArchive";
+    noClasses()
+        .that(resideInAnyPackage("io.tidemark.cli..", "io.tidemark.admin.."))
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("io\\.tidemark\\.server\\.archive\\.(?!(" + doors + ")(\\$|$)).*")
+        .check(PRODUCT);
+  }
+
   @Test
   void whatUsersEmbedKnowsNoNetwork() {
     noClasses()
