@@ -112,6 +112,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Bounds in bytes](bounds-in-bytes.md) | A step, queue or cache that holds things whose size a user chooses is bounded by their bytes |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
 | [History](history.md) | Undo records in runs, rather than versioned keys or snapshots with replay |
@@ -149,6 +150,8 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [How a rehearsal is kept apart from the real cluster](rehearsals.md) | ? |
+| [One way to take over, behind one gate](one-gate.md) | Every restore is a `--take-over` or a `--rehearsal`, for good |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
 | [Whose an archive is](archive-identity.md) | An archive names its history, and a restored cluster only reads it until it takes over |
 | [What a restore keeps](restore.md) | Old IDs keep their status, later ones are lost, and whole-state work takes no long pin |
@@ -165,6 +168,8 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [How fast a sweep may go](sweep-pace.md) | ? |
+| [Closing a cycle with many positions](large-cycles.md) | ? |
 | [The ledger's keys](ledger-layout.md) | A transfer is four adds and a put, and reads nothing |
 | [The ledger's time](ledger-time.md) | A transaction is dated with its ID, by a clock that never goes back and is slow to believe a jump |
 | [Governing payments](governing-payments.md) | Rights go by the application that calls the ledger, and an attempted call is a savepoint that reads its counters |
@@ -207,6 +212,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Shedding the old releases](old-releases.md) | ? |
 | [The module layout](module-layout.md) | The command is compiled without the testing tools, and the release stays under 80 MB |
 | [Finishing an upgrade from 0.1.0](finishing-an-upgrade.md) | What cannot be told from an old request is refused until an administrator's declaration |
 
