@@ -258,3 +258,4 @@ Within each subject, the pages that describe the present design come first.
 | [Changed checks, a sixth review](reviews/review-of-changed-checks-sixth.md) | The same for 0.4.0, and whether the arguments for the open bugs hold |
 | [Changed checks, a seventh review](reviews/review-of-changed-checks-seventh.md) | The same for the last fixes of 0.4.0, and which fixes are left to try |
 | [Changed checks, an eighth review](reviews/review-of-changed-checks-eighth.md) | The same for the fixes after those |
+| [Changed checks, a ninth review](reviews/review-of-changed-checks-ninth.md) | The same for the first changes of 0.5.0, and what the assumptions lost or claim wrongly |
