@@ -30,11 +30,15 @@ public final class NodeProcess {
   /** Nodes that share a machine size their thread pools as if each had one of this size. */
   private static final int CORES_PER_NODE = 8;
 
+  /** For how long a node is watched to learn what it uses, before it is starved. */
+  private static final Duration USE_WATCHED = Duration.ofSeconds(1);
+
   private final String name;
   private final Path configFile;
   private final ClusterOptions options;
   private final @Nullable FaultyDisk disk;
   private @Nullable Process process;
+  private @Nullable Throttle throttle;
   private boolean paused;
   private boolean wanted;
 
@@ -75,6 +79,10 @@ public final class NodeProcess {
     return paused && isAlive();
   }
 
+  public synchronized boolean isStarved() {
+    return throttle != null && isAlive();
+  }
+
   /** The exit code, if the node ended without being told to. */
   public synchronized OptionalInt crash() {
     return wanted && process != null && !process.isAlive()
@@ -85,6 +93,7 @@ public final class NodeProcess {
   /** Starts the process unless it runs, and does not wait for it to answer. */
   public synchronized void launch() throws IOException {
     if (!isAlive()) {
+      endStarvation();
       var builder =
           new ProcessBuilder(command())
               .directory(configFile.resolveSibling("").toFile())
@@ -114,6 +123,7 @@ public final class NodeProcess {
     if (process != null) {
       process.destroyForcibly();
     }
+    endStarvation();
   }
 
   /** Asks the process to end with SIGTERM, and waits until it has. */
@@ -129,15 +139,37 @@ public final class NodeProcess {
 
   /** Freezes the process with SIGSTOP. Its connections stay open and fall silent. */
   public synchronized void pause() {
+    endStarvation();
     long pid = signal("STOP");
     Await.until(name + " to freeze", PATIENCE, () -> isFrozen(pid));
     paused = true;
   }
 
-  /** Lets a frozen process go on. */
+  /** Lets a frozen or starved process go on at full speed. */
   public synchronized void resume() {
+    endStarvation();
     signal("CONT");
     paused = false;
+  }
+
+  /**
+   * Watches the process for a second, and from then on leaves it a third of the processor time that
+   * it used. Returns how many cores that is.
+   */
+  public double starve() throws IOException {
+    double cores = Throttle.coresUsedBy(pidAtFullSpeed(), USE_WATCHED) / 3;
+    synchronized (this) {
+      throttle = new Throttle(pidAtFullSpeed(), cores);
+    }
+    return cores;
+  }
+
+  /** Gives a starved process all the processor time that it wants. A frozen one stays frozen. */
+  public synchronized void endStarvation() {
+    if (throttle != null) {
+      throttle.close();
+      throttle = null;
+    }
   }
 
   /** The last lines of {@link #log}, for an error message. */
@@ -153,8 +185,20 @@ public final class NodeProcess {
     }
   }
 
+  private synchronized long pidAtFullSpeed() {
+    if (isPaused() || isStarved()) {
+      throw new IllegalStateException(
+          name + " is " + (paused ? "paused" : "starved already") + "; resume it first");
+    }
+    return runningPid();
+  }
+
+  private long runningPid() {
+    return pid().orElseThrow(() -> new IllegalStateException(name + " is not running"));
+  }
+
   private long signal(String signal) {
-    long pid = pid().orElseThrow(() -> new IllegalStateException(name + " is not running"));
+    long pid = runningPid();
     try {
       new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().onExit().join();
       return pid;

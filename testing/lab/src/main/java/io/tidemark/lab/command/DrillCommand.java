@@ -33,7 +33,7 @@ import picocli.CommandLine.Spec;
       "  no-majority  a majority is cut off, and then killed",
       "  old-disk     nodes return with empty, restored, torn and bit-flipped disks",
       "  chaos        random faults of every kind",
-      "  grey         bad disks, links and clocks, one at a time, under contended traffic",
+      "  grey         bad disks, links, clocks and processors, one at a time, under contended traffic",
       "  operations   hand-over, rolling restart, and replacing a machine",
       "  observe      no faults of its own: judges the cluster in --cluster"
     })
@@ -91,6 +91,11 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       description = "Have every transfer take its Pending ID, and then wait for its final status.")
   boolean pending;
 
+  @Option(
+      names = "--full",
+      description = "Have every bank follow its events, and give a local cluster an archive.")
+  boolean full;
+
   @Option(names = "--seed", description = "Of the traffic and the faults. Default: a new one.")
   long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
@@ -146,6 +151,7 @@ public final class DrillCommand implements Verb, Callable<Integer> {
         nodes,
         depth,
         pending,
+        full,
         faults,
         seed,
         evidence == null ? Path.of("out", name + "-" + seed) : evidence,

@@ -20,9 +20,10 @@ import picocli.CommandLine.Parameters;
     footer = {
       "",
       "  partition NODE...  cut these nodes from the others; clients still reach all",
-      "  heal               end every partition",
+      "  heal               end every partition and starvation",
       "  kill, start NODE   end a node with SIGKILL, and start it again",
       "  pause, resume NODE freeze a node with SIGSTOP, and let it go on",
+      "  starve NODE        leave it a third of the processor time that it uses, until resume",
       "  strand             cut the leader off, write to it, and show the write turn Invalid"
     })
 public final class FaultCommand implements Verb, Callable<Integer> {

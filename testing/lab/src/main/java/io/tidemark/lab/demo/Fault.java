@@ -15,6 +15,7 @@ public record Fault(Kind kind, List<String> nodes) {
     START,
     PAUSE,
     RESUME,
+    STARVE,
     STRAND;
 
     @Override
@@ -37,16 +38,31 @@ public record Fault(Kind kind, List<String> nodes) {
     var processes = nodes.stream().map(cluster::process).toList();
     switch (kind) {
       case PARTITION -> cluster.network().partition(nodes);
-      case HEAL -> cluster.network().heal();
+      case HEAL -> {
+        cluster.network().heal();
+        cluster.file().names().forEach(node -> cluster.process(node).endStarvation());
+      }
       case KILL -> processes.forEach(process -> process.kill());
       case START -> cluster.start(nodes);
       case PAUSE -> processes.forEach(process -> process.pause());
       case RESUME -> processes.forEach(process -> process.resume());
+      case STARVE -> {
+        return starve(cluster);
+      }
       case STRAND -> {
         return Stranding.play(cluster);
       }
     }
     return "done: " + this;
+  }
+
+  private String starve(LocalCluster cluster) throws IOException {
+    var account = new StringBuilder("done: " + this);
+    for (String node : nodes) {
+      double percent = 100 * cluster.process(node).starve();
+      account.append("\n%s has %.1f%% of a core, until resume or heal".formatted(node, percent));
+    }
+    return account.toString();
   }
 
   @Override

@@ -82,7 +82,7 @@ final class LiveView {
                   status.getTerm(),
                   Wire.txId(status.getCommitted()),
                   status.getPending(),
-                  status.getLimitedBy()));
+                  (process.isStarved() ? "(starved) " : "") + status.getLimitedBy()));
     }
     return table.toString();
   }

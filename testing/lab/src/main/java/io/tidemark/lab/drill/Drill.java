@@ -141,6 +141,9 @@ public enum Drill {
           .loss(0.0002)
           .application(ExampleApplication.temporaryJar());
     }
+    if (settings.full()) {
+      options.archiveInFolder(null);
+    }
     // A drill is about what real nodes do in a fault, so even a light one keeps their lease.
     return (settings.rate() <= LIGHT_RATE ? options.small() : options).lease(chosenLease());
   }

@@ -33,26 +33,26 @@ final class Grey {
   private static void endure(Stage stage, GreyFault fault) throws IOException {
     Trial trial = stage.trial;
     trial.note(fault.toString());
-    long start = trial.now();
+    long start = trial.beginSpan();
     var _ = trial.limits.takeCommonest();
     fault.begin(stage);
     stage.hold(0.12);
     List<String> named = trial.limits.takeCommonest();
     stage.mend();
-    long mended = trial.now();
+    long mended = trial.beginSpan();
     stage.awaitHealthy();
     trial.letBacklogClear();
     stage.hold(0.05);
     long end = trial.now();
     trial.measure(
         timeline -> {
+          Double recovery = timeline.secondsUntilUsual(mended).map(Figures::rounded).orElse(null);
+          trial.listFault(fault.toString(), start, mended).put("recovery_s", recovery);
           ObjectNode figures = trial.figures().putObject(fault.toString());
           figures
               .put("commit_gap_ms", timeline.longestGap(start, end).millis())
               .put("wait_max_ms", timeline.longestWaitMillis(start, end))
-              .put(
-                  "recovery_s",
-                  timeline.secondsUntilUsual(mended).map(Figures::rounded).orElse(null));
+              .put("recovery_s", recovery);
           named.forEach(figures.putArray("limited_by")::add);
         });
   }

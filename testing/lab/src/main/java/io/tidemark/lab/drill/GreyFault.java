@@ -1,10 +1,8 @@
 package io.tidemark.lab.drill;
 
 import io.tidemark.lab.cluster.FaultyDisk;
-import io.tidemark.lab.history.Event;
 import io.tidemark.lab.link.Conditions;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -22,7 +20,9 @@ enum GreyFault {
   DEAF_FOLLOWER,
   /** The leader loses as many links as it can spare, and everyone else still reaches both sides. */
   HALF_BROKEN_MESH,
-  EMPTIED_FOLLOWER;
+  EMPTIED_FOLLOWER,
+  STARVED_FOLLOWER,
+  STARVED_LEADER;
 
   private static final Duration SLOW_SYNC = Duration.ofMillis(400);
   private static final Duration CLOCK_STEP = Duration.ofMinutes(10);
@@ -70,20 +70,15 @@ enum GreyFault {
         List<String> spared = stage.pick(stage.all.size() - stage.majority(), followers);
         bothWays(stage, List.of(leader), spared, Conditions::withCut);
       }
-      case EMPTIED_FOLLOWER -> empty(stage, stage.pickOne(followers));
+      case EMPTIED_FOLLOWER -> stage.empty(stage.pickOne(followers));
+      case STARVED_FOLLOWER -> stage.starve(stage.trial.nearestToLargestBank(followers));
+      case STARVED_LEADER -> stage.starve(leader);
     }
   }
 
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
-  }
-
-  private static void empty(Stage stage, String node) throws IOException {
-    stage.cluster.powerOff(node);
-    Damage.EMPTY.applyTo(Path.of(stage.cluster.file().node(node).data()), stage.random);
-    stage.trial.history.add(new Event.OldDisk(stage.trial.history.instant(node)));
-    stage.cluster.process(node).launch();
   }
 
   private static void bothWays(

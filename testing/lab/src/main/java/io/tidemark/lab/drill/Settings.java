@@ -13,6 +13,7 @@ import java.util.function.Consumer;
  * @param length about how long the faults go on
  * @param depth how many versions the rollback drill undoes, at least
  * @param asksForPending whether every transfer of the load takes its Pending ID first
+ * @param full whether every bank follows its events, and a local cluster has an archive
  * @param faults the faults that the grey drill plays, in this order; all of them if empty
  * @param evidence where the record and the nodes' logs are kept if anything was wrong
  * @param progress takes a line for each step
@@ -25,6 +26,7 @@ public record Settings(
     int voters,
     int depth,
     boolean asksForPending,
+    boolean full,
     List<String> faults,
     long seed,
     Path evidence,

@@ -8,11 +8,13 @@ import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Network;
 import io.tidemark.lab.cluster.NodeProcess;
+import io.tidemark.lab.history.Event;
 import io.tidemark.lab.load.report.Figures;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -118,6 +120,18 @@ final class Stage implements AutoCloseable {
     return nodes.awaitLeader().equals(to);
   }
 
+  void starve(String node) throws IOException {
+    trial.note("%s is left %.2f cores".formatted(node, cluster.process(node).starve()));
+  }
+
+  /** Cuts a node's power, and starts it again with an empty disk. */
+  void empty(String node) throws IOException {
+    cluster.powerOff(node);
+    Damage.EMPTY.applyTo(Path.of(cluster.file().node(node).data()), random);
+    trial.history.add(new Event.OldDisk(trial.history.instant(node)));
+    cluster.process(node).launch();
+  }
+
   /** Undoes every fault, without waiting for the nodes to notice. */
   void mend() throws IOException {
     trial.note("mending");
@@ -127,6 +141,7 @@ final class Stage implements AutoCloseable {
       if (disk.isPresent()) {
         disk.get().mend();
       }
+      process.endStarvation();
       if (process.isPaused()) {
         process.resume();
       }

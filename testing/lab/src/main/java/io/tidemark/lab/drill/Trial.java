@@ -10,8 +10,10 @@ import io.tidemark.lab.history.History;
 import io.tidemark.lab.history.check.Checker;
 import io.tidemark.lab.history.check.Violation;
 import io.tidemark.lab.history.probe.Probes;
+import io.tidemark.lab.load.BankEvents;
 import io.tidemark.lab.load.Load;
 import io.tidemark.lab.load.NamedLimits;
+import io.tidemark.lab.load.check.EventTally;
 import io.tidemark.lab.load.drive.Drive;
 import io.tidemark.lab.load.drive.Schedule;
 import io.tidemark.lab.load.measure.Tally;
@@ -23,9 +25,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Bank traffic and probes on one cluster, from a warm start to the verdict on all they saw. */
 final class Trial implements AutoCloseable {
@@ -48,6 +53,9 @@ final class Trial implements AutoCloseable {
   private final Report report;
   private final CommitSampler sampler = new CommitSampler(history);
   private final List<Consumer<Timeline>> measurements = new ArrayList<>();
+  private final @Nullable BankEvents bankEvents;
+  private final Delays delays;
+  private final long originNanos;
   private final long startNanos;
 
   /** Returns once the accounts are open and the load is warm. */
@@ -69,13 +77,16 @@ final class Trial implements AutoCloseable {
     load.openAccounts(settings.progress());
     load.markStart();
     load.watch().listen(limits::record);
+    bankEvents = settings.full() ? new BankEvents(load) : null;
+    delays = new Delays(bankEvents);
     probes = new Probes(cluster, nodes, history, settings.seed());
     probes.start();
     Duration warmUp = settings.warmUp();
     drive =
         load.start(
             Schedule.warmUp(settings.rate(), warmUp).then(settings.rate(), Duration.ofDays(1)),
-            sampler);
+            sampler.andThen(delays).andThen(bankEvents == null ? _ -> {} : bankEvents::expect));
+    originNanos = System.nanoTime() - drive.elapsedNanos();
     note("warming up to " + settings.rate() + " writes a second");
     Await.sleep(warmUp);
     startNanos = now();
@@ -84,6 +95,35 @@ final class Trial implements AutoCloseable {
   /** The time on the scale of the load's timeline. */
   long now() {
     return drive.elapsedNanos();
+  }
+
+  /** Keeps the delays from now on apart from those before, and returns the time. */
+  long beginSpan() {
+    long nanos = now();
+    delays.beginSpanAt(originNanos + nanos);
+    return nanos;
+  }
+
+  /** Adds the delays between two times from {@link #beginSpan}. Call it in a measurement. */
+  void describeDelays(long fromNanos, long toNanos, ObjectNode figures) {
+    delays.describe(originNanos + fromNanos, originNanos + toNanos, figures);
+  }
+
+  /** Adds a fault to the report's list with its delays, likewise, and returns its entry. */
+  ObjectNode listFault(String name, long fromNanos, long toNanos) {
+    ObjectNode entry = figures().withArrayProperty("faults").addObject().put("name", name);
+    describeDelays(fromNanos, toNanos, entry);
+    return entry;
+  }
+
+  /** The one of these nodes that the most traffic depends on. */
+  String nearestToLargestBank(List<String> among) {
+    ClusterFile cluster = load.cluster();
+    String home = load.shared().population().region(0);
+    return Collections.min(
+        among,
+        Comparator.comparing(
+            node -> cluster.roundTripsMs().between(home, cluster.node(node).region())));
   }
 
   /** Gives an earlier fault's backlog time to clear, so that it is not charged to the next one. */
@@ -148,6 +188,10 @@ final class Trial implements AutoCloseable {
     sampler.flush();
     note("settling what the probes left open");
     probes.settle();
+    if (bankEvents != null) {
+      note("checking the banks' events");
+      EventTally.errors(List.of(bankEvents.unheard())).forEach(this::fail);
+    }
     note("checking the books");
     load.checkRevisions();
     try {
@@ -172,6 +216,9 @@ final class Trial implements AutoCloseable {
   @Override
   public void close() {
     probes.close();
+    if (bankEvents != null) {
+      bankEvents.close();
+    }
     load.close();
   }
 

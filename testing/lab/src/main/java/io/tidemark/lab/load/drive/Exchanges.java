@@ -186,9 +186,12 @@ final class Exchanges {
           context.violations().add("a sound %s got %s".formatted(kind(), committed));
         }
       }
+      long origin = context.originNanos();
       context
           .observer()
-          .accept(new Settled(bank, order, sentNanos, context.originNanos() + at, committed));
+          .accept(
+              new Settled(
+                  bank, order, origin + due, sentNanos, origin + at, floorNanos, committed));
       if (sendAgainWhenAnswered) {
         send();
       }
