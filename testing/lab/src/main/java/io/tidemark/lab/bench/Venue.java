@@ -208,7 +208,7 @@ final class Venue {
       options.application(ExampleApplication.temporaryJar());
     }
     if (folder == null || !Files.exists(folder)) {
-      requireRoom(traffic);
+      options.requireRoom(traffic.accounts, traffic.detailsBytes);
     }
     started = options.start();
     return new Reached(started.file(), started);
@@ -217,21 +217,5 @@ final class Venue {
   /** The cluster, if this run started it. */
   Optional<LocalCluster> local() {
     return Optional.ofNullable(started);
-  }
-
-  /** All replicas share one disk, and filling it would harm more than the run. */
-  private void requireRoom(Traffic traffic) throws IOException {
-    Path place =
-        folder != null ? folder.toAbsolutePath() : Path.of(System.getProperty("java.io.tmpdir"));
-    while (!Files.exists(place)) {
-      place = place.resolve("..").normalize();
-    }
-    long needed = (long) voters * traffic.accounts * (traffic.detailsBytes + 100);
-    long free = Files.getFileStore(place).getUsableSpace();
-    if (needed > free) {
-      throw new IllegalArgumentException(
-          "the accounts need about %,d MB on %d replicas, and %s has %,d MB free; lower --accounts"
-              .formatted(needed >> 20, voters, place, free >> 20));
-    }
   }
 }

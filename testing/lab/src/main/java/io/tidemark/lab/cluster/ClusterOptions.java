@@ -7,6 +7,7 @@ import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -225,6 +226,22 @@ public final class ClusterOptions {
   public ClusterOptions application(Path jar) {
     applications.add(jar.toAbsolutePath());
     return this;
+  }
+
+  /** Refuses more accounts than fit. All replicas share one disk, and others may need it too. */
+  public void requireRoom(int accounts, int detailsBytes) throws IOException {
+    Path place =
+        folder != null ? folder.toAbsolutePath() : Path.of(System.getProperty("java.io.tmpdir"));
+    while (!Files.exists(place)) {
+      place = place.resolve("..").normalize();
+    }
+    long needed = (long) voters * accounts * (detailsBytes + 100);
+    long free = Files.getFileStore(place).getUsableSpace();
+    if (needed > free) {
+      throw new IllegalArgumentException(
+          "the accounts need about %,d MB on %d replicas, and %s has %,d MB free; lower --accounts"
+              .formatted(needed >> 20, voters, place, free >> 20));
+    }
   }
 
   /** Starts the cluster, and returns once it takes writes and every node is confirmed. */

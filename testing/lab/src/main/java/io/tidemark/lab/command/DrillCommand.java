@@ -35,6 +35,7 @@ import picocli.CommandLine.Spec;
       "  chaos        random faults of every kind",
       "  grey         bad disks, links, clocks and processors, one at a time, under contended traffic",
       "  operations   hand-over, rolling restart, and replacing a machine",
+      "  design-size  market close with everything on, while replicas are lost and replaced",
       "  observe      no faults of its own: judges the cluster in --cluster"
     })
 public final class DrillCommand implements Verb, Callable<Integer> {
@@ -50,12 +51,13 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       names = "--cluster",
       paramLabel = "FILE",
       description =
-          "For observe: a running cluster's cluster.json. The drill adds accounts and payments to it.")
+          "For observe and design-size: a running cluster's cluster.json. The drill adds accounts and payments to it.")
   @Nullable Path cluster;
 
   @Option(
       names = "--rate",
-      description = "Writes a second. Default: 90000 for failover, else 40000.")
+      description =
+          "Writes a second. Default: 90000 for failover and design-size, 30000 for grey, else 40000.")
   @Nullable Integer rate;
 
   @Option(
@@ -68,8 +70,8 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       description = "Seconds of load before the faults. Default: 2 to 24, by the rate.")
   @Nullable Integer warmUp;
 
-  @Option(names = "--accounts", description = "Default: ${DEFAULT-VALUE}.")
-  int accounts = 200_000;
+  @Option(names = "--accounts", description = "Default: 2000000 for design-size, else 200000.")
+  @Nullable Integer accounts;
 
   @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
   int nodes = 7;
@@ -83,7 +85,7 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       names = "--faults",
       split = ",",
       paramLabel = "NAME",
-      description = "For grey: only these, as its report names them. Default: all.")
+      description = "For grey and design-size: only these, as the report names them. Default: all.")
   List<String> faults = new ArrayList<>();
 
   @Option(
@@ -113,17 +115,28 @@ public final class DrillCommand implements Verb, Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (name.equals(OBSERVE) != (cluster != null) || (cluster != null && install != null)) {
-      throw new IllegalArgumentException(
-          "observe needs --cluster, and the other drills start their own");
+    return run().publish(output, spec.commandLine().getOut());
+  }
+
+  private Report run() throws IOException {
+    if (cluster == null) {
+      if (name.equals(OBSERVE)) {
+        throw new IllegalArgumentException("observe needs --cluster");
+      }
+      Drill drill = drill();
+      return install != null ? drill.run(settings(drill), install) : drill.run(settings(drill));
     }
-    Report report =
-        cluster != null
-            ? Drill.observe(cluster, settings(Drill.CHAOS))
-            : install != null
-                ? drill().run(settings(drill()), install)
-                : drill().run(settings(drill()));
-    return report.publish(output, spec.commandLine().getOut());
+    if (install != null) {
+      throw new IllegalArgumentException("--install is for a local cluster, not for --cluster");
+    }
+    if (name.equals(OBSERVE)) {
+      return Drill.observe(cluster, settings(Drill.CHAOS));
+    }
+    if (drill() != Drill.DESIGN_SIZE) {
+      throw new IllegalArgumentException(
+          "only observe and design-size take --cluster; the other drills start their own");
+    }
+    return Drill.direct(cluster, settings(Drill.DESIGN_SIZE));
   }
 
   private Drill drill() {
@@ -147,11 +160,11 @@ public final class DrillCommand implements Verb, Callable<Integer> {
         perSecond,
         Duration.ofSeconds(warmUp == null ? Math.clamp(perSecond / 3_000, 2, 24) : warmUp),
         Duration.ofSeconds(seconds),
-        accounts,
+        accounts != null ? accounts : like == Drill.DESIGN_SIZE ? 2_000_000 : 200_000,
         nodes,
         depth,
         pending,
-        full,
+        full || like == Drill.DESIGN_SIZE,
         faults,
         seed,
         evidence == null ? Path.of("out", name + "-" + seed) : evidence,

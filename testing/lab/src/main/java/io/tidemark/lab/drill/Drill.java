@@ -6,6 +6,7 @@ import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Nodes;
 import io.tidemark.admin.RoundTrips;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.FaultyDisk;
@@ -29,13 +30,23 @@ public enum Drill {
   OLD_DISK(40_000),
   CHAOS(40_000),
   GREY(30_000),
-  OPERATIONS(40_000);
+  OPERATIONS(40_000),
+  DESIGN_SIZE(90_000);
 
   /** So little that a node which was away for long, or is empty, needs a checkpoint. */
   private static final long SHORT_LOG_BYTES = 16L << 20;
 
   /** Up to this rate, nodes sized for tests will do. */
   private static final int LIGHT_RATE = 2_000;
+
+  /** Market close jumps to its rate from this share of it. */
+  private static final double ORDINARY_SHARE = 4.0 / 9;
+
+  /** So little that a test machine's disk holds the keys of 100 million accounts. */
+  private static final int SHORT_DETAILS_BYTES = 16;
+
+  /** Above the light rate, design-size reads back the payments of only so many of the banks. */
+  private static final int SAMPLED_BANKS_PERCENT = 5;
 
   private final int usualRate;
 
@@ -58,14 +69,17 @@ public enum Drill {
   }
 
   private Report run(Settings settings, ClusterOptions options) throws IOException {
+    requireKnownFaults(settings);
+    if (this == DESIGN_SIZE) {
+      options.requireRoom(settings.accounts(), SHORT_DETAILS_BYTES);
+    }
     settings.progress().accept("starting " + settings.voters() + " nodes");
     try (LocalCluster cluster = options.start();
-        var trial =
-            new Trial(toString(), cluster::file, cluster.nodes(), traffic(settings), settings);
+        Trial trial = begin(cluster::file, cluster.nodes(), settings);
         var stage = new Stage(cluster, trial, settings)) {
       try {
         play(stage);
-      } catch (IllegalStateException | StatusRuntimeException e) {
+      } catch (IllegalStateException | StatusRuntimeException | TidemarkException e) {
         trial.fail("the drill could not go on: " + e.getMessage() + stage.describeNodes());
       }
       stage.mend();
@@ -89,22 +103,56 @@ public enum Drill {
   public static Report observe(Path clusterFile, Settings settings) throws IOException {
     Supplier<ClusterFile> cluster = ClusterFile.follow(clusterFile);
     try (var nodes = new Nodes(cluster);
-        var trial = new Trial("observe", cluster, nodes, new Traffic(), settings)) {
+        var trial = new Trial("observe", cluster, nodes, new Traffic(), 1, settings)) {
       trial.note(
           "ready: faults may begin, and should be over in " + settings.length().toSeconds() + " s");
       Await.sleep(settings.length());
-      try {
-        nodes.awaitHealthy(nodes.names());
-      } catch (Await.Timeout e) {
-        trial.fail(String.valueOf(e.getMessage()));
-      }
-      return trial.finish();
+      return judge(trial, nodes);
     }
+  }
+
+  /** Runs {@link #DESIGN_SIZE} on a running cluster, whose operator is told each fault to cause. */
+  public static Report direct(Path clusterFile, Settings settings) throws IOException {
+    DESIGN_SIZE.requireKnownFaults(settings);
+    Supplier<ClusterFile> cluster = ClusterFile.follow(clusterFile);
+    try (var nodes = new Nodes(cluster)) {
+      nodes.awaitHealthy(nodes.names());
+      if (!nodes.awaitStatus(nodes.awaitLeader()).hasArchive()) {
+        throw new IllegalArgumentException(DESIGN_SIZE + " needs a cluster that has an archive");
+      }
+      try (Trial trial = DESIGN_SIZE.begin(cluster, nodes, settings)) {
+        try {
+          new DesignSize(trial, nodes, new Crew.Operator(trial, nodes), settings).play();
+        } catch (IllegalStateException | StatusRuntimeException | TidemarkException e) {
+          trial.fail("the drill could not go on: " + e.getMessage());
+        }
+        return judge(trial, nodes);
+      }
+    }
+  }
+
+  private static Report judge(Trial trial, Nodes nodes) throws IOException {
+    try {
+      nodes.awaitHealthy(nodes.names());
+    } catch (Await.Timeout e) {
+      trial.fail(String.valueOf(e.getMessage()));
+    }
+    return trial.finish();
   }
 
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  private void requireKnownFaults(Settings settings) {
+    var _ = settings.faultsAmong(this == DESIGN_SIZE ? SizeFault.values() : GreyFault.values());
+  }
+
+  private Trial begin(Supplier<ClusterFile> cluster, Nodes nodes, Settings settings)
+      throws IOException {
+    double warmShare = this == DESIGN_SIZE ? ORDINARY_SHARE : 1;
+    return new Trial(toString(), cluster, nodes, traffic(settings), warmShare, settings);
   }
 
   private void play(Stage stage) throws IOException {
@@ -117,6 +165,8 @@ public enum Drill {
       case CHAOS -> new Chaos(stage).play();
       case GREY -> Grey.play(stage);
       case OPERATIONS -> Operations.play(stage);
+      case DESIGN_SIZE ->
+          new DesignSize(stage.trial, stage.nodes, new Crew.Local(stage), stage.settings).play();
     }
   }
 
@@ -124,6 +174,9 @@ public enum Drill {
     var traffic = new Traffic();
     if (this == GREY) {
       settings.progress().accept("traffic of " + traffic.contend(settings.seed(), _ -> false));
+    } else if (this == DESIGN_SIZE) {
+      traffic.detailsBytes = SHORT_DETAILS_BYTES;
+      traffic.checkedRowsPercent = settings.rate() <= LIGHT_RATE ? 100 : SAMPLED_BANKS_PERCENT;
     }
     return traffic;
   }

@@ -1,29 +1,22 @@
 package io.tidemark.lab.drill;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.load.report.Figures;
 import java.io.IOException;
-import java.util.Arrays;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.Executors;
 
 /** Plays each {@link GreyFault} in turn, on long links and varied traffic. */
 final class Grey {
   private Grey() {}
 
   static void play(Stage stage) throws IOException {
-    List<String> chosen = stage.settings.faults();
     List<GreyFault> faults =
-        (chosen.isEmpty()
-                ? Arrays.stream(GreyFault.values())
-                : chosen.stream().map(GreyFault::named))
+        stage.settings.faultsAmong(GreyFault.values()).stream()
             .filter(fault -> !fault.needsFaultyDisk() || FaultyDisk.isAvailable())
             .toList();
-    try (var progress = Executors.newSingleThreadScheduledExecutor()) {
-      var _ = progress.scheduleAtFixedRate(stage.trial::showProgress, 0, 1, SECONDS);
+    try (var _ = stage.trial.showProgressEvery(Duration.ofSeconds(1))) {
       for (GreyFault fault : faults) {
         endure(stage, fault);
       }

@@ -4,7 +4,6 @@ import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.link.Conditions;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -29,16 +28,6 @@ enum GreyFault {
 
   /** What a narrow link carries for each write that is offered: about a tenth of its bytes. */
   private static final long NARROW_BYTES_PER_WRITE = 60;
-
-  static GreyFault named(String name) {
-    return Arrays.stream(values())
-        .filter(fault -> fault.toString().equals(name))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "no fault '" + name + "'; there are " + Arrays.toString(values())));
-  }
 
   /** Whether it takes a {@link FaultyDisk}, and so a C compiler. */
   boolean needsFaultyDisk() {

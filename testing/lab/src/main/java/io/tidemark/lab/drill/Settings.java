@@ -1,5 +1,6 @@
 package io.tidemark.lab.drill;
 
+import io.tidemark.admin.Await;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.function.Consumer;
  * @param depth how many versions the rollback drill undoes, at least
  * @param asksForPending whether every transfer of the load takes its Pending ID first
  * @param full whether every bank follows its events, and a local cluster has an archive
- * @param faults the faults that the grey drill plays, in this order; all of them if empty
+ * @param faults the faults that grey or design-size plays, in this order; all of them if empty
  * @param evidence where the record and the nodes' logs are kept if anything was wrong
  * @param progress takes a line for each step
  */
@@ -37,9 +38,27 @@ public record Settings(
       throw new IllegalArgumentException(
           "the rate, the warm-up, the seconds and the depth must be above zero");
     }
-    faults.forEach(GreyFault::named);
     if (voters < 3) {
       throw new IllegalArgumentException("a drill needs at least three nodes");
     }
+  }
+
+  /** Lets the given share of the drill's length pass. */
+  void hold(double share) {
+    Await.sleep(Duration.ofMillis(Math.round(length.toMillis() * share)));
+  }
+
+  /** Those of a drill's faults that were asked for. Refuses a name that none of them has. */
+  <F> List<F> faultsAmong(F[] known) {
+    List<F> all = List.of(known);
+    return faults.isEmpty() ? all : faults.stream().map(name -> named(name, all)).toList();
+  }
+
+  private static <F> F named(String name, List<F> all) {
+    return all.stream()
+        .filter(fault -> fault.toString().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("no fault '" + name + "'; there are " + all));
   }
 }

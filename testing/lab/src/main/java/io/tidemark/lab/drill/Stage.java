@@ -79,7 +79,7 @@ final class Stage implements AutoCloseable {
 
   /** Lets the given share of the drill's length pass. */
   void hold(double share) {
-    Await.sleep(Duration.ofMillis(Math.round(settings.length().toMillis() * share)));
+    settings.hold(share);
   }
 
   /** Waits until every node is confirmed and takes writes, and returns how many seconds it took. */

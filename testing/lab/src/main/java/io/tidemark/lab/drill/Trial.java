@@ -1,5 +1,7 @@
 package io.tidemark.lab.drill;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Nodes;
@@ -13,13 +15,16 @@ import io.tidemark.lab.history.probe.Probes;
 import io.tidemark.lab.load.BankEvents;
 import io.tidemark.lab.load.Load;
 import io.tidemark.lab.load.NamedLimits;
+import io.tidemark.lab.load.PaymentProof;
 import io.tidemark.lab.load.check.EventTally;
 import io.tidemark.lab.load.drive.Drive;
 import io.tidemark.lab.load.drive.Schedule;
+import io.tidemark.lab.load.drive.Settled;
 import io.tidemark.lab.load.measure.Tally;
 import io.tidemark.lab.load.measure.Timeline;
 import io.tidemark.lab.load.report.Figures;
 import io.tidemark.lab.load.report.Report;
+import io.tidemark.lab.load.traffic.Order;
 import io.tidemark.lab.load.traffic.Traffic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,6 +33,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,23 +52,39 @@ final class Trial implements AutoCloseable {
   private static final Duration BACKLOG_PATIENCE = Duration.ofSeconds(20);
   private static final int MOST_CONNECTIONS = 2_000;
 
+  /** A node has this long for its digest, for each so many accounts. */
+  private static final Duration DIGEST_TIME = Duration.ofMinutes(5);
+
+  private static final int ACCOUNTS_IN_DIGEST_TIME = 20_000_000;
+
   final History history = new History();
   final NamedLimits limits = new NamedLimits();
+  final Load load;
   final Probes probes;
 
   private final Settings settings;
-  private final Load load;
   private final Drive drive;
   private final Report report;
   private final CommitSampler sampler = new CommitSampler(history);
   private final List<Consumer<Timeline>> measurements = new ArrayList<>();
   private final @Nullable BankEvents bankEvents;
   private final Delays delays;
+  private final AtomicReference<PaymentProof.@Nullable Paid> firstPaid = new AtomicReference<>();
   private final long originNanos;
   private final long startNanos;
 
-  /** Returns once the accounts are open and the load is warm. */
-  Trial(String name, Supplier<ClusterFile> cluster, Nodes nodes, Traffic traffic, Settings settings)
+  /**
+   * Returns once the accounts are open and the load is warm.
+   *
+   * @param warmShare the share of the rate that the warm-up reaches, from which the load then jumps
+   */
+  Trial(
+      String name,
+      Supplier<ClusterFile> cluster,
+      Nodes nodes,
+      Traffic traffic,
+      double warmShare,
+      Settings settings)
       throws IOException {
     this.settings = settings;
     int connections = Math.min(MOST_CONNECTIONS, settings.rate() / WRITES_PER_CONNECTION);
@@ -74,8 +99,8 @@ final class Trial implements AutoCloseable {
         .put("voters", nodes.names().size())
         .put("accounts", settings.accounts())
         .put("rate", settings.rate());
-    load.openAccounts(settings.progress());
-    load.markStart();
+    timed("accounts_opened_in_s", () -> load.openAccounts(settings.progress()));
+    timed("books_read_in_s", load::markStart);
     load.watch().listen(limits::record);
     bankEvents = settings.full() ? new BankEvents(load) : null;
     delays = new Delays(bankEvents);
@@ -84,10 +109,14 @@ final class Trial implements AutoCloseable {
     Duration warmUp = settings.warmUp();
     drive =
         load.start(
-            Schedule.warmUp(settings.rate(), warmUp).then(settings.rate(), Duration.ofDays(1)),
-            sampler.andThen(delays).andThen(bankEvents == null ? _ -> {} : bankEvents::expect));
+            Schedule.warmUp(settings.rate() * warmShare, warmUp)
+                .then(settings.rate(), Duration.ofDays(1)),
+            sampler
+                .andThen(delays)
+                .andThen(this::keepFirstPayment)
+                .andThen(bankEvents == null ? _ -> {} : bankEvents::expect));
     originNanos = System.nanoTime() - drive.elapsedNanos();
-    note("warming up to " + settings.rate() + " writes a second");
+    note("warming up to " + Math.round(settings.rate() * warmShare) + " writes a second");
     Await.sleep(warmUp);
     startNanos = now();
   }
@@ -138,8 +167,34 @@ final class Trial implements AutoCloseable {
     }
   }
 
-  /** Prints how the load has fared since the last call, and what the nodes name as their limits. */
-  void showProgress() {
+  /** The first transfer of the load that paid another account. */
+  PaymentProof.Paid earlyPayment() {
+    return Await.value("a payment", BACKLOG_PATIENCE, () -> Optional.ofNullable(firstPaid.get()));
+  }
+
+  private void keepFirstPayment(Settled write) {
+    if (firstPaid.get() == null
+        && write.order() instanceof Order.Transfer transfer
+        && !transfer.from().equals(transfer.to())
+        && write.answer().decline() == null) {
+      firstPaid.set(new PaymentProof.Paid(write.answer().id(), transfer));
+    }
+  }
+
+  private void timed(String figure, Runnable step) {
+    long start = System.nanoTime();
+    step.run();
+    figures().put(figure, Figures.rounded((System.nanoTime() - start) / 1e9));
+  }
+
+  /** Prints how the load fares, and what the nodes name as their limits, until it is closed. */
+  ExecutorService showProgressEvery(Duration period) {
+    var timer = Executors.newSingleThreadScheduledExecutor();
+    var _ = timer.scheduleAtFixedRate(this::showProgress, 0, period.toMillis(), MILLISECONDS);
+    return timer;
+  }
+
+  private void showProgress() {
     Drive.Sample sample = drive.sample();
     settings
         .progress()
@@ -187,7 +242,8 @@ final class Trial implements AutoCloseable {
     Tally tally = drive.await();
     sampler.flush();
     note("settling what the probes left open");
-    probes.settle();
+    probes.settle(
+        DIGEST_TIME.multipliedBy(Math.ceilDiv(settings.accounts(), ACCOUNTS_IN_DIGEST_TIME)));
     if (bankEvents != null) {
       note("checking the banks' events");
       EventTally.errors(List.of(bankEvents.unheard())).forEach(this::fail);

@@ -82,10 +82,10 @@ public final class Probes implements AutoCloseable {
   }
 
   /** Stops the probes, and has every node, which must be healthy, answer all that is still open. */
-  public void settle() {
+  public void settle(Duration digestDeadline) {
     stopped = true;
     running.forEach(CompletableFuture::join);
-    new Settlement(history, lines, admin).run();
+    new Settlement(history, lines, admin, digestDeadline).run();
   }
 
   @Override

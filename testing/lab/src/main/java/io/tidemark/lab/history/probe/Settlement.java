@@ -33,22 +33,23 @@ import java.util.stream.Gatherers;
  */
 final class Settlement {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
-  private static final Duration DIGEST_DEADLINE = Duration.ofMinutes(5);
   private static final int AT_ONCE = 256;
 
   private final History history;
   private final List<Line> lines;
   private final Nodes admin;
+  private final Duration digestDeadline;
 
   /**
    * The nodes that have been waited for in vain. That is a violation, and they are asked no more.
    */
   private final Set<Line> silent = ConcurrentHashMap.newKeySet();
 
-  Settlement(History history, List<Line> lines, Nodes admin) {
+  Settlement(History history, List<Line> lines, Nodes admin, Duration digestDeadline) {
     this.history = history;
     this.lines = lines;
     this.admin = admin;
+    this.digestDeadline = digestDeadline;
   }
 
   void run() {
@@ -132,7 +133,7 @@ final class Settlement {
     long start = history.now();
     try {
       var request = DigestRequest.newBuilder().setAt(Wire.version(at)).build();
-      byte[] hash = admin.stub(node, DIGEST_DEADLINE).digest(request).getDigest().toByteArray();
+      byte[] hash = admin.stub(node, digestDeadline).digest(request).getDigest().toByteArray();
       history.add(new Event.Digest(history.since(node, start), at, HexFormat.of().formatHex(hash)));
     } catch (StatusRuntimeException e) {
       history.add(new Event.Unanswered(history.since(node, start), "a digest: " + e.getMessage()));

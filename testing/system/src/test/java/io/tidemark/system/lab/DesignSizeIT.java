@@ -1,0 +1,70 @@
+package io.tidemark.system.lab;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.system.operate.Shell;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The design-size drill, at a small size. */
+class DesignSizeIT {
+  @TempDir Path folder;
+
+  @Test
+  void aLocalClusterEnduresEveryFaultAndItsNewReplicaProvesAnEarlierPayment() throws IOException {
+    JsonNode report = Drills.run(folder, "design-size --nodes 3 --seconds 8");
+
+    assertThat(report.path("faults").findValuesAsText("name"))
+        .containsExactly(
+            "restarted_follower",
+            "replaced_replica",
+            "silent_leader",
+            "silent_region",
+            "starved_follower",
+            "starved_leader");
+    assertThat(report.at("/faults/2/commit_gap_ms").asInt()).isGreaterThan(150);
+    assertThat(report.at("/healthy/event_delay_p99_ms").isNumber()).isTrue();
+    assertThat(report.at("/new_replica/proves_after_s").asDouble()).isPositive();
+    assertThat(report.at("/record/old_disk").asInt()).isOne();
+    assertThat(report.at("/audits").asInt()).isPositive();
+  }
+
+  @Test
+  void aRunningClustersOperatorIsToldEachStepAndAnUnaskedRestartFailsTheDrill() throws IOException {
+    try (LocalCluster cluster =
+            LocalCluster.options().voters(3).small().archiveInFolder(null).start();
+        Shell.Job drill =
+            new Shell(folder)
+                .start(
+                    "tidemark drill design-size --seconds 4 --faults replaced_replica --cluster "
+                        + cluster.folder().clusterFile()
+                        + Drills.LIGHT)) {
+      drill.awaitOutput("and leave it down");
+      Matcher told = Pattern.compile("NOW: kill (\\S+),").matcher(drill.output());
+      assertThat(told.find()).isTrue();
+      String replaced = told.group(1);
+      String other =
+          cluster.network().others(List.of(replaced, cluster.nodes().awaitLeader())).getFirst();
+      cluster.process(other).kill();
+      cluster.start(List.of(other));
+      cluster.nodes().awaitHealthy(cluster.file().names());
+
+      cluster.powerOff(replaced);
+      drill.awaitOutput("NOW: empty the data folder of " + replaced);
+      LocalCluster.delete(Path.of(cluster.file().node(replaced).data()));
+      cluster.start(List.of(replaced));
+
+      Shell.Result result = drill.finish();
+      assertThat(result.exitCode()).isOne();
+      assertThat(result.output())
+          .contains("\"violations\":1,", other + " has died", "\"proves_after_s\"");
+    }
+  }
+}
