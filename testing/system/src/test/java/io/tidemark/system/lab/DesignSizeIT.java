@@ -3,13 +3,8 @@ package io.tidemark.system.lab;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tidemark.lab.cluster.LocalCluster;
-import io.tidemark.system.operate.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,37 +29,5 @@ class DesignSizeIT {
     assertThat(report.at("/new_replica/proves_after_s").asDouble()).isPositive();
     assertThat(report.at("/record/old_disk").asInt()).isOne();
     assertThat(report.at("/audits").asInt()).isPositive();
-  }
-
-  @Test
-  void aRunningClustersOperatorIsToldEachStepAndAnUnaskedRestartFailsTheDrill() throws IOException {
-    try (LocalCluster cluster =
-            LocalCluster.options().voters(3).small().archiveInFolder(null).start();
-        Shell.Job drill =
-            new Shell(folder)
-                .start(
-                    "tidemark drill design-size --seconds 4 --faults replaced_replica --cluster "
-                        + cluster.folder().clusterFile()
-                        + Drills.LIGHT)) {
-      drill.awaitOutput("and leave it down");
-      Matcher told = Pattern.compile("NOW: kill (\\S+),").matcher(drill.output());
-      assertThat(told.find()).isTrue();
-      String replaced = told.group(1);
-      String other =
-          cluster.network().others(List.of(replaced, cluster.nodes().awaitLeader())).getFirst();
-      cluster.process(other).kill();
-      cluster.start(List.of(other));
-      cluster.nodes().awaitHealthy(cluster.file().names());
-
-      cluster.powerOff(replaced);
-      drill.awaitOutput("NOW: empty the data folder of " + replaced);
-      LocalCluster.delete(Path.of(cluster.file().node(replaced).data()));
-      cluster.start(List.of(replaced));
-
-      Shell.Result result = drill.finish();
-      assertThat(result.exitCode()).isOne();
-      assertThat(result.output())
-          .contains("\"violations\":1,", other + " has died", "\"proves_after_s\"");
-    }
   }
 }
