@@ -33,10 +33,14 @@ public record LocalFounding(List<NodeConfig> nodes) {
   /** Makes the data folders, and gives each the order in place of any earlier one. */
   @CanIgnoreReturnValue
   public FoundingOrder order(FoundingOrder.@Nullable Restore restore) {
+    return order(restore, Membership.NEWEST_PROTOCOL);
+  }
+
+  /** The same for nodes whose release speaks up to this protocol. */
+  public FoundingOrder order(FoundingOrder.@Nullable Restore restore, int protocol) {
     var disks = new TreeMap<String, String>();
     nodes.forEach(node -> disks.put(node.name(), relabel(node).id()));
-    var order =
-        new FoundingOrder(nodes.getFirst().lineage(), Membership.NEWEST_PROTOCOL, disks, restore);
+    var order = new FoundingOrder(nodes.getFirst().lineage(), protocol, disks, restore);
     for (NodeConfig node : nodes) {
       try (DataFolder data = open(node)) {
         var file = new DiskLabelFile(data);

@@ -9,6 +9,7 @@ import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Table.Layout;
 import io.tidemark.api.procedure.Transaction;
@@ -39,19 +40,19 @@ public final class Bank implements Application {
 
   record Account(long revision, String details) {}
 
-  private static final Table ACCOUNTS = Table.of("bank.accounts", Layout.LARGE);
-  private static final Table AVAILABLE = Table.of("bank.available", Layout.SMALL);
-  private static final Table HELD = Table.of("bank.held", Layout.SMALL);
-  private static final Table POSITIONS = Table.of("bank.positions", Layout.SMALL);
+  private static final Table ACCOUNTS = table("bank.accounts", Layout.LARGE);
+  private static final Table AVAILABLE = table("bank.available", Layout.SMALL);
+  private static final Table HELD = table("bank.held", Layout.SMALL);
+  private static final Table POSITIONS = table("bank.positions", Layout.SMALL);
   private static final Table HOLDS =
-      Table.of("bank.holds", Layout.SMALL)
+      table("bank.holds", Layout.SMALL)
           .withIndex(
               Index.of(
                   "bank.holds_by_payee",
                   (_, value) -> key(bankOf(Json.read(value, Hold.class).to()))));
-  private static final Table PAYMENTS = Table.of("bank.payments", Layout.APPEND);
-  private static final Table LEGS = Table.of("bank.legs", Layout.APPEND);
-  private static final Table NETTINGS = Table.of("bank.nettings", Layout.APPEND);
+  private static final Table PAYMENTS = table("bank.payments", Layout.RECORD);
+  private static final Table LEGS = table("bank.legs", Layout.RECORD);
+  private static final Table NETTINGS = table("bank.nettings", Layout.RECORD);
 
   private static final Bound FUNDED =
       Bound.atLeast(0, new Decline("insufficient_funds")).mustExist(new Decline("no_such_account"));
@@ -143,9 +144,9 @@ public final class Bank implements Application {
     for (Leg leg : netting.legs()) {
       tx.add(AVAILABLE, key(leg.account()), leg.amount(), FUNDED);
       tx.add(POSITIONS, key(bankOf(leg.account())), leg.amount(), Bound.NONE);
-      tx.put(LEGS, key(leg.account() + "/").concat(tx.requestId()), Json.write(leg));
+      tx.append(LEGS, key(leg.account() + "/"), Json.write(leg));
     }
-    tx.put(NETTINGS, key(tx.caller().name() + "/").concat(tx.requestId()), key(netting.message()));
+    tx.append(NETTINGS, key(tx.caller().name() + "/"), key(netting.message()));
     return null;
   }
 
@@ -156,7 +157,7 @@ public final class Bank implements Application {
     tx.add(AVAILABLE, key(paid.to()), paid.amount(), FUNDED);
     tx.add(POSITIONS, key(payer), -paid.amount(), Bound.NONE);
     tx.add(POSITIONS, key(payee), paid.amount(), Bound.NONE);
-    tx.put(PAYMENTS, key(payer + payee).concat(tx.requestId()), Json.write(paid));
+    tx.append(PAYMENTS, key(payer + payee), Json.write(paid));
   }
 
   private static <T> T read(Transaction tx, Table table, Bytes key, Class<T> type) {
@@ -176,8 +177,16 @@ public final class Bank implements Application {
     return Bytes.utf8(text);
   }
 
+  /** A bank reads the keys under its name, and an operator reads all. */
+  private static Table table(String name, Layout layout) {
+    return Table.of(name, layout).readableBy(ReadRule.ownedBy(1).orOperators());
+  }
+
+  /** An operator acts for every bank. */
   private static Bytes owned(Transaction tx, String name) {
-    require(tx.caller().owns(key(name)), "that is another bank's");
+    require(
+        tx.caller().owns(key(name)) || tx.caller().role() == Role.OPERATOR,
+        "that is another bank's");
     return key(name);
   }
 

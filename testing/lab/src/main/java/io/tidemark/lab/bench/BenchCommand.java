@@ -22,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       Steady.class,
       MarketClose.class,
       Capacity.class,
+      Rig.class,
       HotKeys.class,
       Overload.class,
       Audit.class,

@@ -35,6 +35,7 @@ final class Meter implements AutoCloseable {
   private final Map<String, ThreadMeter> nodeThreads = new HashMap<>();
   private final ThreadMeter driverThreads;
   private final Scrapes scrapes;
+  private @Nullable String onlyFollower;
 
   /** One node's status, and the processor time that the driver had used by then. */
   private record Sample(
@@ -107,6 +108,19 @@ final class Meter implements AutoCloseable {
         .findFirst();
   }
 
+  /** Leaves all other followers out of the figures. */
+  synchronized void describeOnly(String follower) {
+    onlyFollower = follower;
+  }
+
+  /** How many files a node had waiting for compaction, at each sample between two times. */
+  synchronized List<Long> level0Files(String node, long fromNanos, long toNanos) {
+    return span(fromNanos, toNanos).stream()
+        .filter(sample -> sample.node().equals(node))
+        .map(sample -> sample.counters().getLevel0Files())
+        .toList();
+  }
+
   /** The most memory that any node may use. */
   synchronized long memoryAllowedBytes() {
     return most(samples, Counters::getMemoryAllowedBytes);
@@ -114,12 +128,12 @@ final class Meter implements AutoCloseable {
 
   /** The nodes' figures between two values of {@link System#nanoTime}. */
   synchronized ObjectNode between(long fromNanos, long toNanos) {
-    List<Sample> span =
-        samples.stream()
-            .filter(s -> s.nanos() - fromNanos >= 0 && s.nanos() - toNanos < 0)
-            .toList();
+    List<Sample> span = span(fromNanos, toNanos);
     List<Step> leading = steps(span, true);
-    List<Step> following = steps(span, false);
+    List<Step> following =
+        steps(span, false).stream()
+            .filter(step -> onlyFollower == null || step.last().node().equals(onlyFollower))
+            .toList();
     long terms =
         span.stream().mapToLong(Sample::leaderTerm).filter(term -> term > 0).distinct().count();
     ObjectNode figures = Json.MAPPER.createObjectNode();
@@ -182,6 +196,12 @@ final class Meter implements AutoCloseable {
   @Override
   public void close() {
     scrapes.close();
+  }
+
+  private List<Sample> span(long fromNanos, long toNanos) {
+    return samples.stream()
+        .filter(s -> s.nanos() - fromNanos >= 0 && s.nanos() - toNanos < 0)
+        .toList();
   }
 
   private Optional<ObjectNode> threads(String node, long fromNanos, long toNanos) {

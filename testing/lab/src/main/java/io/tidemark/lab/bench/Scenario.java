@@ -1,17 +1,25 @@
 package io.tidemark.lab.bench;
 
+import com.google.common.collect.Sets;
+import io.tidemark.api.Role;
+import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.load.Load;
+import io.tidemark.lab.load.Placement;
 import io.tidemark.lab.load.drive.Schedule;
 import io.tidemark.lab.load.report.Report;
 import io.tidemark.lab.load.traffic.Traffic;
+import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -86,6 +94,10 @@ abstract class Scenario implements Callable<Integer> {
     return new Load.Connections(connections, connectionsToLeader);
   }
 
+  Placement placement(ClusterFile cluster) {
+    return venue.placement();
+  }
+
   /** Sets the options that the user has not from the seed, and returns them. */
   private String drawShape(Predicate<String> given) {
     String shape =
@@ -114,11 +126,19 @@ abstract class Scenario implements Callable<Integer> {
     traffic.revisions = 0;
   }
 
+  private static Set<String> answering(Load load) {
+    return load.statuses().stream().map(NodeStatus::getNode).collect(Collectors.toSet());
+  }
+
   @Override
   public final Integer call() throws IOException {
     adjustDefaults(spec.commandLine().getParseResult()::hasMatchedOption);
     vary |= contended;
     String shape = vary ? drawShape(spec.commandLine().getParseResult()::hasMatchedOption) : "";
+    if (traffic.role == Role.OPERATOR
+        && !spec.commandLine().getParseResult().hasMatchedOption("--application")) {
+      traffic.application = Traffic.ApplicationName.EXAMPLE;
+    }
     traffic.validate();
     venue.validate(spec.commandLine().getParseResult());
     Traffic.within("--rate", rate, 1, 10_000_000);
@@ -137,8 +157,10 @@ abstract class Scenario implements Callable<Integer> {
     progress.accept("%s with --seed %d %s".formatted(spec.name(), seed, shape).strip());
     Report report;
     try (Venue.Reached cluster = venue.reach(traffic, seed);
-        Load load = Load.connect(cluster.file(), traffic, seed, connections(), venue.placement())) {
+        Load load =
+            Load.connect(cluster.file(), traffic, seed, connections(), placement(cluster.file()))) {
       report = new Report(spec.name(), "Tidemark", seed, load.violations());
+      report.summary().put("application", traffic.application.name().toLowerCase(Locale.ROOT));
       if (vary) {
         report.summary().put("shape", shape);
       }
@@ -149,8 +171,12 @@ abstract class Scenario implements Callable<Integer> {
         if (full) {
           session.followEvents();
         }
+        Set<String> answering = answering(load);
         play(session);
         session.check(!skipDigest);
+        Sets.difference(answering, answering(load))
+            .forEach(node -> session.summary().withArrayProperty("nodes_lost").add(node));
+        venue.local().ifPresent(local -> local.deaths().forEach(load.violations()::add));
       }
     }
     return report.publish(output, spec.commandLine().getOut());

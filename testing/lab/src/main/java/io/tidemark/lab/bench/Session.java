@@ -12,6 +12,7 @@ import io.tidemark.lab.load.check.EventTally;
 import io.tidemark.lab.load.check.Violations;
 import io.tidemark.lab.load.drive.Drive;
 import io.tidemark.lab.load.drive.Schedule;
+import io.tidemark.lab.load.drive.Settled;
 import io.tidemark.lab.load.drive.Source;
 import io.tidemark.lab.load.measure.PhaseTally;
 import io.tidemark.lab.load.measure.Tally;
@@ -151,19 +152,35 @@ final class Session implements AutoCloseable {
    * The same, and first tells {@code onOrigin} when the schedule begins, by the nanosecond clock.
    */
   Round play(Schedule schedule, List<Source> sources, LongConsumer onOrigin) {
+    return attend(
+        schedule,
+        sources,
+        drive -> {
+          onOrigin.accept(drive.originNanos());
+          showProgress(drive, schedule);
+        },
+        _ -> {});
+  }
+
+  /** The same, but shows no progress. The attendant gets the running drive, and may stop it. */
+  Round attend(
+      Schedule schedule,
+      List<Source> sources,
+      Consumer<Drive> attendant,
+      Consumer<Settled> observer) {
     Duration notice = load.placement().count() > 1 ? NOTICE : Duration.ofMillis(100);
     long proposal = Instant.now().plus(notice).toEpochMilli();
     long start = drivers.exchange(proposal, Long.class).stream().reduce(proposal, Math::max);
     Duration delay = Duration.between(Instant.now(), Instant.ofEpochMilli(start));
-    Drive drive = load.start(sources, delay, events == null ? _ -> {} : events::expect);
-    long originNanos = System.nanoTime() - drive.elapsedNanos();
-    onOrigin.accept(originNanos);
+    Drive drive =
+        load.start(sources, delay, events == null ? observer : observer.andThen(events::expect));
+    long originNanos = drive.originNanos();
     if (events != null) {
       for (Schedule.Phase phase : schedule.phases()) {
         events.beginPhaseAt(originNanos + phase.startNanos());
       }
     }
-    showProgress(drive, schedule);
+    attendant.accept(drive);
     var tally = new Tally(schedule.phases().size(), load.shared().traffic().banks);
     drivers.exchange(drive.await(), Tally.class).forEach(tally::add);
     total.add(tally);
@@ -204,6 +221,14 @@ final class Session implements AutoCloseable {
     summary().setAll(round.figures(phase));
     PhaseTally tally = round.tally().phases().get(phase);
     summary().set("excess_by_region", Figures.excessByRegion(tally, load.shared().population()));
+    summary().setAll(eventDelays(round, phase));
+    report.details().set("timeline", Figures.timeline(round.tally(), round.schedule().endNanos()));
+    report.details().set("banks", Figures.banks(tally, load.shared().population()));
+  }
+
+  /** Waits for the events of a phase, and says how late they were. Empty if no bank follows any. */
+  ObjectNode eventDelays(Round round, int phase) {
+    ObjectNode figures = Json.MAPPER.createObjectNode();
     if (events != null) {
       Schedule.Phase span = round.schedule().phases().get(phase);
       Waits own =
@@ -211,13 +236,12 @@ final class Session implements AutoCloseable {
               round.originNanos() + span.startNanos(), round.originNanos() + span.endNanos());
       Waits delays = Waits.coarse();
       drivers.exchange(own, Waits.class).forEach(delays::add);
-      summary()
+      figures
           .put("events", delays.count())
           .put("event_delay_p50_ms", delays.millisAt(50))
           .put("event_delay_p99_ms", delays.millisAt(99));
     }
-    report.details().set("timeline", Figures.timeline(round.tally(), round.schedule().endNanos()));
-    report.details().set("banks", Figures.banks(tally, load.shared().population()));
+    return figures;
   }
 
   /** Checks the balances against every answer so far, and not the payments, which may be gone. */

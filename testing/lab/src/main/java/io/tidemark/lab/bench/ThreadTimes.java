@@ -32,6 +32,14 @@ final class ThreadTimes {
     return Map.copyOf(groupNanos);
   }
 
+  /** Each group's nanoseconds since the reading before. */
+  Map<String, Long> readGrowth() {
+    Map<String, Long> before = Map.copyOf(groupNanos);
+    var growth = new HashMap<>(read());
+    before.forEach((group, nanos) -> growth.merge(group, -nanos, Long::sum));
+    return growth;
+  }
+
   private void read(Path thread, Map<Path, Seen> alive) {
     try {
       Seen before = threads.get(thread);

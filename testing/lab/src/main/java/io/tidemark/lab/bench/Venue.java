@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -69,7 +70,7 @@ final class Venue {
   private int basePort;
 
   @Option(names = "--voters", description = "Its nodes (${DEFAULT-VALUE}).")
-  private int voters = 7;
+  int voters = 7;
 
   @Option(
       names = "--round-trips",
@@ -107,6 +108,9 @@ final class Venue {
 
   /** Whether a local cluster gets the example jar, whatever the traffic. */
   boolean needsExampleJar;
+
+  /** A scenario's own changes to a local cluster. */
+  Consumer<ClusterOptions> arrangement = _ -> {};
 
   private @Nullable LocalCluster started;
 
@@ -210,6 +214,7 @@ final class Venue {
     if (folder == null || !Files.exists(folder)) {
       options.requireRoom(traffic.accounts, traffic.detailsBytes);
     }
+    arrangement.accept(options);
     started = options.start();
     return new Reached(started.file(), started);
   }

@@ -47,6 +47,8 @@ public final class ClusterOptions {
   NodeConfig.Budget budget = BUDGET;
   final List<String> jvmOptions = new ArrayList<>();
   @Nullable Path patches;
+  @Nullable Function<String, Cores> cores;
+  @Nullable String onlyOnDisk;
   Install install = Install.own();
   final List<Path> applications = new ArrayList<>();
 
@@ -218,6 +220,23 @@ public final class ClusterOptions {
   @CanIgnoreReturnValue
   public ClusterOptions install(Path home) throws IOException {
     install = Install.in(home);
+    return this;
+  }
+
+  /** Confines each node to the cores that this gives for its name. */
+  @CanIgnoreReturnValue
+  public ClusterOptions cores(Function<String, Cores> ofNode) {
+    cores = ofNode;
+    return this;
+  }
+
+  /**
+   * Keeps a temporary cluster's files in memory, but for one node's data. That node so has the disk
+   * to itself, as it would on a machine of its own.
+   */
+  @CanIgnoreReturnValue
+  public ClusterOptions inMemoryBut(String node) {
+    onlyOnDisk = node;
     return this;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.lab.cluster;
 
+import io.tidemark.log.Membership;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;
@@ -42,12 +43,25 @@ record Install(List<Path> entries) {
         .orElseThrow(() -> new IllegalArgumentException("the nodes' release lacks " + file));
   }
 
-  private Optional<byte[]> resource(String name) throws IOException {
+  /** The newest protocol of this release, with which its own tools would found a cluster. */
+  int protocol() throws IOException {
+    try (URLClassLoader loader = loader()) {
+      return loader.loadClass(Membership.class.getName()).getField("NEWEST_PROTOCOL").getInt(null);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("the nodes' release does not name its protocol", e);
+    }
+  }
+
+  private URLClassLoader loader() throws IOException {
     var urls = new URL[entries.size()];
     for (int i = 0; i < urls.length; i++) {
       urls[i] = entries.get(i).toUri().toURL();
     }
-    try (var loader = new URLClassLoader(urls, null);
+    return new URLClassLoader(urls, ClassLoader.getPlatformClassLoader());
+  }
+
+  private Optional<byte[]> resource(String name) throws IOException {
+    try (URLClassLoader loader = loader();
         InputStream in = loader.getResourceAsStream(name)) {
       return in == null ? Optional.empty() : Optional.of(in.readAllBytes());
     }

@@ -38,6 +38,8 @@ import java.util.function.BooleanSupplier;
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration STARTUP = Duration.ofMinutes(3);
+  private static final Path MEMORY = Path.of("/dev/shm");
+  private static final String TEMPORARY_PREFIX = "tidemark-";
 
   private final ClusterOptions options;
   private final FolderClaim claim;
@@ -46,18 +48,25 @@ public final class LocalCluster implements AutoCloseable {
   private final Network network;
   private final Map<String, NodeProcess> processes = new LinkedHashMap<>();
   private final Nodes nodes;
+  private final List<Path> temporaries = new ArrayList<>();
   private volatile ClusterFile file;
   private boolean closed;
 
   private LocalCluster(ClusterOptions options) throws IOException {
     this.options = options;
     machines = Machine.place(options);
-    Path root = options.folder == null ? Files.createTempDirectory("tidemark-") : options.folder;
+    Path root = options.folder == null ? temporaryFolder() : options.folder;
     claim = new FolderClaim(root, machines.stream().map(Machine::name).toList());
     folder = ClusterFolder.openOrCreate(root);
     Files.deleteIfExists(folder.clusterFile());
     network = new Network(options, machines);
     file = writeConfigurations();
+    if (options.folder == null && options.onlyOnDisk != null) {
+      Path data = Path.of(file.node(options.onlyOnDisk).data());
+      temporaries.add(Files.createTempDirectory(TEMPORARY_PREFIX));
+      Files.deleteIfExists(data);
+      Files.createSymbolicLink(data, temporaries.getLast());
+    }
     Path library = options.faultyDisks ? FaultyDisk.compile(folder.root()) : null;
     for (Inventory.Node node : file.nodes()) {
       FaultyDisk disk = library == null ? null : new FaultyDisk(library, Path.of(node.data()));
@@ -65,6 +74,14 @@ public final class LocalCluster implements AutoCloseable {
           node.name(), new NodeProcess(node.name(), folder.configFile(node.name()), options, disk));
     }
     nodes = new Nodes(this::file);
+  }
+
+  private Path temporaryFolder() throws IOException {
+    temporaries.add(
+        options.onlyOnDisk == null
+            ? Files.createTempDirectory(TEMPORARY_PREFIX)
+            : Files.createTempDirectory(MEMORY, TEMPORARY_PREFIX));
+    return temporaries.getLast();
   }
 
   /** Describes a cluster, which {@link ClusterOptions#start} then starts. */
@@ -98,7 +115,7 @@ public final class LocalCluster implements AutoCloseable {
     if (configs.stream().noneMatch(ClusterFolder::wasFounded)
         && file.nodes().stream().noneMatch(node -> Files.exists(Path.of(node.data(), "log")))) {
       var local = new LocalFounding(configs.stream().map(ConfigFile::read).toList());
-      folder.pin().pin(local.order(null).history());
+      folder.pin().pin(local.order(null, options.install.protocol()).history());
     }
     start(file.names());
     if (configs.stream().noneMatch(ClusterFolder::wasFounded)
@@ -136,6 +153,21 @@ public final class LocalCluster implements AutoCloseable {
   /** One node's process, to kill, stop, pause or resume. */
   public NodeProcess process(String node) {
     return Objects.requireNonNull(processes.get(file.node(node).name()));
+  }
+
+  /** Describes each node that has ended without being told to, with the end of its log. */
+  public List<String> deaths() {
+    var deaths = new ArrayList<String>();
+    processes.forEach(
+        (name, process) ->
+            process
+                .crash()
+                .ifPresent(
+                    code ->
+                        deaths.add(
+                            "%s died with exit code %d:\n%s"
+                                .formatted(name, code, process.logTail()))));
+    return deaths;
   }
 
   /** Starts those of the nodes that are down, and waits until each answers, confirmed or not. */
@@ -192,8 +224,8 @@ public final class LocalCluster implements AutoCloseable {
       }
       Files.deleteIfExists(folder.clusterFile());
       claim.close();
-      if (options.folder == null) {
-        delete(folder.root());
+      for (Path temporary : temporaries) {
+        delete(temporary);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -35,9 +35,11 @@ public final class Network implements AutoCloseable {
 
   Network(ClusterOptions options, List<Machine> machines) {
     this.options = options;
+    // Nodes on cores of their own reach higher rates.
+    int most = options.cores == null ? 2 : 4;
     emulator =
         new LinkEmulator(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 2), options.seed);
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, most), options.seed);
     clientEmulator = new LinkEmulator(1, ~options.seed);
     machines.forEach(machine -> regionOf.put(machine.name(), machine.region()));
   }

@@ -218,6 +218,9 @@ public final class NodeProcess {
   private List<String> command() throws IOException {
     int cores = Math.min(CORES_PER_NODE, Runtime.getRuntime().availableProcessors());
     var command = new ArrayList<String>();
+    if (options.cores != null) {
+      command.addAll(options.cores.apply(name).launcher());
+    }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     for (String file : OPTION_FILES) {
       Path copy = configFile.resolveSibling(file);

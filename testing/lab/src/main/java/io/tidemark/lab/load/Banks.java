@@ -47,6 +47,7 @@ final class Banks implements Target, AutoCloseable {
   private final Generator.Shared shared;
   private final Application application;
   private final Population population;
+  private final List<String> seats;
   private final Watch watch;
   private final CallerTime callerTime;
   private final Transport transport;
@@ -65,7 +66,7 @@ final class Banks implements Target, AutoCloseable {
   Banks(
       Clients clients,
       Generator.Shared shared,
-      List<Integer> mine,
+      Placement placement,
       int clientsInAll,
       Watch watch,
       CallerTime callerTime) {
@@ -74,25 +75,39 @@ final class Banks implements Target, AutoCloseable {
     application = Application.of(shared.traffic());
     population = shared.population();
     this.watch = watch;
+    seats = placement.seats();
+    List<Integer> mine = placement.banks(population);
     transport =
         new Transport(Math.clamp(Runtime.getRuntime().availableProcessors() * 5L / 8, 1, 6));
     int[] counts = population.apportion(clientsInAll, 1);
     allReachEveryNode =
         clients.haveFilesForAllNodes(mine.stream().mapToInt(bank -> counts[bank]).sum());
     for (int bank : population.allBanks()) {
-      var member = new Principal(Population.name(bank), Role.MEMBER);
-      byBank.add(
-          open(clients, member, population.region(bank), mine.contains(bank) ? counts[bank] : 0));
+      var member = new Principal(Population.name(bank), shared.traffic().role);
+      byBank.add(open(clients, member, bank, mine.contains(bank) ? counts[bank] : 0));
     }
-    mine.stream()
-        .map(population::region)
-        .distinct()
-        .forEach(region -> operators.put(region, open(clients, OPERATOR, region, 1)));
+    mine.forEach(
+        bank -> operators.computeIfAbsent(place(bank), _ -> open(clients, OPERATOR, bank, 1)));
   }
 
-  private List<TidemarkClient> open(Clients clients, Principal who, String region, int count) {
+  /** The bank's region, or its node if it keeps to one. */
+  private String place(int bank) {
+    return seats.isEmpty() ? population.region(bank) : seats.get(bank);
+  }
+
+  /** Opens clients at the place of a bank. */
+  private List<TidemarkClient> open(Clients clients, Principal who, int bank, int count) {
     if (count == 0) {
       return List.of();
+    }
+    String region = population.region(bank);
+    if (!seats.isEmpty()) {
+      var pinned = clients.pinned(region, who, seats.get(bank)).transport(transport);
+      List<TidemarkClient> opened = Stream.generate(pinned::build).limit(count).toList();
+      regionalClients += count;
+      regionalConnections += count;
+      all.addAll(opened);
+      return opened;
     }
     var first = clients.in(region, who).transport(transport);
     var further = allReachEveryNode ? first : clients.within(region, who).transport(transport);
@@ -128,7 +143,7 @@ final class Banks implements Target, AutoCloseable {
   public Request prepare(int bank, Order order) {
     List<TidemarkClient> senders =
         order instanceof Order.Netting
-            ? requireNonNull(operators.get(population.region(bank)))
+            ? requireNonNull(operators.get(place(bank)))
             : byBank.get(bank);
     Call call = application.call(order);
     long begun = callerTime.begin();

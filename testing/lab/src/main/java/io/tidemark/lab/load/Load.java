@@ -20,6 +20,7 @@ import io.tidemark.lab.load.drive.Target;
 import io.tidemark.lab.load.measure.Tally;
 import io.tidemark.lab.load.traffic.Generator;
 import io.tidemark.lab.load.traffic.Order;
+import io.tidemark.lab.load.traffic.Texts;
 import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
@@ -92,7 +93,9 @@ public final class Load implements AutoCloseable {
     this.cluster = cluster;
     this.placement = placement;
     revisions = new Revisions(placement.count() == 1);
-    shared = new Generator.Shared(traffic, placement.bankRegions(cluster), seed);
+    shared =
+        new Generator.Shared(
+            traffic, placement.population(traffic, cluster), new Texts(traffic, seed), seed);
     myBanks = placement.banks(shared.population());
     clientsInAll = connections.count() / (connections.toLeader() ? 1 : cluster.nodes().size());
     clients = new Clients(cluster);
@@ -143,7 +146,7 @@ public final class Load implements AutoCloseable {
   @CanIgnoreReturnValue
   public Held connectBanks() {
     if (banks == null) {
-      banks = new Banks(clients, shared, myBanks, clientsInAll, watch, callerTime);
+      banks = new Banks(clients, shared, placement, clientsInAll, watch, callerTime);
       int wanted = banks.connectionsWanted(statuses().size());
       int stalls = 0;
       for (int held = 0; held < wanted && stalls < 100; ) {

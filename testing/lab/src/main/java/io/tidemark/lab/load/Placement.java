@@ -2,6 +2,7 @@ package io.tidemark.lab.load;
 
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.load.traffic.Population;
+import io.tidemark.lab.load.traffic.Traffic;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -11,8 +12,9 @@ import java.util.stream.IntStream;
  *
  * @param drivers each driver's region; empty for a single driver whose region is not stated
  * @param index this driver's place among them
+ * @param seats for each bank, the only node that it talks to; empty if its clients choose
  */
-public record Placement(List<String> drivers, int index) {
+public record Placement(List<String> drivers, int index, List<String> seats) {
   public static final Placement ALONE = new Placement(List.of(), 0);
 
   public Placement {
@@ -22,6 +24,15 @@ public record Placement(List<String> drivers, int index) {
     }
   }
 
+  public Placement(List<String> drivers, int index) {
+    this(drivers, index, List.of());
+  }
+
+  /** A single driver, each of whose banks is beside one node and talks to no other. */
+  public static Placement seated(List<String> seats) {
+    return new Placement(List.of(), 0, seats);
+  }
+
   public int count() {
     return Math.max(1, drivers.size());
   }
@@ -29,6 +40,14 @@ public record Placement(List<String> drivers, int index) {
   /** The driver that loads the accounts, runs audits and checks the books. */
   public boolean isFirst() {
     return index == 0;
+  }
+
+  /** The banks, each in its region. */
+  Population population(Traffic traffic, ClusterFile cluster) {
+    return new Population(
+        traffic,
+        bankRegions(cluster),
+        seats.stream().map(node -> cluster.node(node).region()).toList());
   }
 
   /**

@@ -88,6 +88,7 @@ class BenchIT {
     "kv --rate 200, excess_p99_ms",
     "steady --rate 2000 --vary --seed 3 --wide-reads 100 --followed 50, shape",
     "market-close --rate 2000 --application example --vary --seed 4 --wide-reads 100, audits",
+    "steady --rate 500 --role operator --wide-reads 100, application",
     "surge --rate 500 --stop-seconds 1, others_wait_p99_ms",
     "far --rate 200 --bulk-mb 2, bulk_mb_per_s"
   })

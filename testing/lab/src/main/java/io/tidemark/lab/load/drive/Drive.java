@@ -66,6 +66,11 @@ public final class Drive {
     }
   }
 
+  /** When the schedule starts, by {@link System#nanoTime}. */
+  public long originNanos() {
+    return context.originNanos();
+  }
+
   /** The time since the schedule started, on the scale of the tally's timeline. */
   public long elapsedNanos() {
     return System.nanoTime() - context.originNanos();

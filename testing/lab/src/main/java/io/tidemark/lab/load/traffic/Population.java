@@ -19,10 +19,17 @@ public final class Population {
   private final double[] shares;
   private final int[] accounts;
   private final List<String> regions;
+  private final List<String> moved;
   private final int largestBankRegion;
 
   /** Puts every other bank in the first of {@code regions} and deals the rest among the others. */
   public Population(Traffic traffic, List<String> regions) {
+    this(traffic, regions, List.of());
+  }
+
+  /** Gives the banks the same shares, but then moves each to its entry in {@code moved}, if any. */
+  public Population(Traffic traffic, List<String> regions, List<String> moved) {
+    this.moved = List.copyOf(moved);
     this.regions = List.copyOf(regions);
     largestBankRegion = Math.min(traffic.largestBankRegion, regions.size() - 1);
     double[] weights =
@@ -108,6 +115,9 @@ public final class Population {
   }
 
   public String region(int bank) {
+    if (!moved.isEmpty()) {
+      return moved.get(bank);
+    }
     if (bank == 0) {
       return regions.get(largestBankRegion);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.lab.load.traffic;
 
+import io.tidemark.api.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -25,6 +26,12 @@ public final class Traffic implements Cloneable {
 
   @Option(names = "--banks", description = "Member banks (${DEFAULT-VALUE}).")
   public int banks = 180;
+
+  @Option(
+      names = "--role",
+      description =
+          "In the banks' certificates: member, or operator with the example (${DEFAULT-VALUE}).")
+  public Role role = Role.MEMBER;
 
   @Option(names = "--bank-skew", description = "Zipf exponent of bank shares (${DEFAULT-VALUE}).")
   public double bankSkew = 1.0;
@@ -227,6 +234,13 @@ public final class Traffic implements Cloneable {
    * @throws IllegalArgumentException naming the first option that does not
    */
   public void validate() {
+    if (role != Role.MEMBER && role != Role.OPERATOR) {
+      throw new IllegalArgumentException("--role must be member or operator");
+    }
+    if (role == Role.OPERATOR && application == ApplicationName.LEDGER) {
+      throw new IllegalArgumentException(
+          "the ledger lets no operator pay, so --role operator needs --application example");
+    }
     within("--banks", banks, 2, Population.MOST_BANKS);
     within("--accounts", accounts, (double) banks * Population.LEAST_ACCOUNTS, 9e8);
     within("--bank-skew", bankSkew, 0, 3);

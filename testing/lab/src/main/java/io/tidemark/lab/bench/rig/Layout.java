@@ -1,0 +1,31 @@
+package io.tidemark.lab.bench.rig;
+
+import io.tidemark.lab.cluster.Cores;
+
+/**
+ * Which cores each process of the rig has.
+ *
+ * @param rest those of the stand-ins, the link emulator and the driver
+ */
+public record Layout(Cores leader, Cores follower, Cores rest) {
+  public static final String LEADER = "east-1";
+  public static final String FOLLOWER = "east-2";
+
+  /** Gives the leader and the follower so many cores each, and refuses if none would be left. */
+  public static Layout of(Cores all, int each) {
+    if (all.count() <= 2 * each) {
+      throw new IllegalArgumentException(
+          "the rig is made for 32 cores; --cores %d needs at least %d, and this process has %d"
+              .formatted(each, 2 * each + 1, all.count()));
+    }
+    return new Layout(all.part(0, each), all.part(each, 2 * each), all.part(2 * each, all.count()));
+  }
+
+  public Cores coresOf(String node) {
+    return switch (node) {
+      case LEADER -> leader;
+      case FOLLOWER -> follower;
+      default -> rest;
+    };
+  }
+}

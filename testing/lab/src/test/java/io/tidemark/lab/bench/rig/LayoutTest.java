@@ -1,0 +1,24 @@
+package io.tidemark.lab.bench.rig;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.lab.cluster.Cores;
+import org.junit.jupiter.api.Test;
+
+class LayoutTest {
+  @Test
+  void theMeasuredNodesShareNoCore() {
+    Layout layout = Layout.of(Cores.parse("2-4,8,10-12"), 2);
+
+    assertThat(layout.coresOf("east-1")).hasToString("2,3");
+    assertThat(layout.coresOf("east-2")).hasToString("4,8");
+    assertThat(layout.coresOf("west-1")).hasToString("10,11,12");
+  }
+
+  @Test
+  void aMachineWithTooFewCoresIsRefused() {
+    assertThatThrownBy(() -> Layout.of(Cores.parse("0-9"), 5))
+        .hasMessageContaining("needs at least 11, and this process has 10");
+  }
+}
