@@ -150,7 +150,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
-| [How a rehearsal is kept apart from the real cluster](rehearsals.md) | ? |
+| [How a rehearsal is kept apart from the real cluster](rehearsals.md) | The mark lives in the term history, and clients keep off a rehearsal |
 | [One way to take over, behind one gate](one-gate.md) | Every restore is a `--take-over` or a `--rehearsal`, for good |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
 | [Whose an archive is](archive-identity.md) | An archive names its history, and a restored cluster only reads it until it takes over |
@@ -168,8 +168,8 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
-| [How fast a sweep may go](sweep-pace.md) | ? |
-| [Closing a cycle with many positions](large-cycles.md) | ? |
+| [How fast a sweep may go](sweep-pace.md) | Work that gets done pays for a sweep's walk |
+| [Closing a cycle with many positions](large-cycles.md) | Gains are stored in pages, so that a close takes about 500,000 positions |
 | [The ledger's keys](ledger-layout.md) | A transfer is four adds and a put, and reads nothing |
 | [The ledger's time](ledger-time.md) | A transaction is dated with its ID, by a clock that never goes back and is slow to believe a jump |
 | [Governing payments](governing-payments.md) | Rights go by the application that calls the ledger, and an attempted call is a savepoint that reads its counters |
@@ -212,7 +212,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
-| [Shedding the old releases](old-releases.md) | ? |
+| [Shedding the old releases](old-releases.md) | A cluster is shared only with 0.4.0, and an older log is taken over before any data |
 | [The module layout](module-layout.md) | The command is compiled without the testing tools, and the release stays under 80 MB |
 | [Finishing an upgrade from 0.1.0](finishing-an-upgrade.md) | What cannot be told from an old request is refused until an administrator's declaration |
 

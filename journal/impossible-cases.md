@@ -21,6 +21,9 @@ For nineteen there was. A node that restarts must vote, or a restart and one dea
 | Terms from a counter in the archive | No ID is issued twice where the archive answers | There the cluster already stops, outside the archive's `delay` |
 | A fresh majority for each current read | Half of the case of the stalled clocks | 22 ms for each read, and no write would ever be seen as Pending |
 | Elections need five of seven | One resumed snapshot does no harm | The loss of the largest region would stop the cluster |
+| Wider terms | No ID is issued twice on old images of a recovered or restored cluster | It breaks JavaScript's numbers, and leaves the loss itself |
+| Old hashes travel with a copy of the state | A fork within one term is seen after every node was rebuilt | It narrows one corner of a case that stays |
+| A process for each application | A runaway procedure can be killed | Every call and read would cross a process |
 | No `--no-archive` on several machines | Ends the three limits | A first trial would need a bucket or a share. The option is nobody's default |
 
 ## The tests
@@ -28,7 +31,7 @@ For nineteen there was. A node that restarts must vote, or a restart and one dea
 Each expected failure was turned round, so that it asserts the documented outcome exactly: one leader, the same ID, `TOO_OLD`.
 If one of them starts to fail, the product has changed in that case, and the page must change with it.
 
-One needed a new limit. On starved machines, a restart of the leader was expected to fail a limit of 3 s on the gap in commits. The manual says "several seconds", and the test now allows 8 s, of the 10 s for which it watches.
+One needed a new limit. On starved machines, a restart of the leader was expected to fail a limit of 3 s on the gap in commits. The manual says "several seconds", and the test now allows 8 s, of the 10 s for which it watches. A reviewer (a model) objected that a doubling would pass, so the median of its 30 seeds must stay under 3.5 s.
 
 ## A claim that was false
 

@@ -124,6 +124,11 @@ A first try let it wait for the archive. An independent reviewer (a model) rejec
 `BadFilesIT.largeValuesOutliveABadWriteOfACompaction` failed twice for other reasons than its mark stated. Once the node never reported the bad write, which was not traced. Any failure after that write now counts as the bug.
 The other time no compaction wrote a file of values within two minutes, and the test now reports that the bug did not show. A test on the engine itself could force that compaction, and should replace it.
 
+## A resend before a renewal
+
+`ReadsTest.aPinIsRenewedThoughTheClientIsFull` failed once, at a load of 200. It expected the next request to be the pin's renewal, which is due after 5 s, and got another within 2 s.
+By reading, that was the unanswered write, which the client rightly sends again when a node seems silent. The test now passes over writes, and prints any other request.
+
 ## A status during a hand-over
 
 `SetBackClusterIT` failed once at its last `status`, on an overloaded machine. The write was back, and the output showed a leader of the next term that was waiting for its first commit, about ten seconds after the holder's election.

@@ -340,7 +340,12 @@ class ReadsTest extends ClientFixture {
 
     var _ = client.writeAsync(put());
     assertThat(n3.take().hasWrite()).isTrue();
-    assertThat(n3.take().getPin().getPinId()).isEqualTo(7);
+    // The unanswered write is sent again if a busy machine delays the node's signs of life.
+    Request next = n3.take();
+    while (next.hasWrite()) {
+      next = n3.take();
+    }
+    assertThat(next.getPin().getPinId()).as("%s", next).isEqualTo(7);
   }
 
   @Test

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -120,13 +121,20 @@ class OutageTest {
   /** They cannot tell a dead peer from one that waits for a processor. */
   @Test
   void starvedNodesCommitAgainWithinSecondsOfTheLeadersRestart() {
-    assertGapsWhileStarvedAreUnder(
-        ofSeconds(8),
+    Consumer<Scenario> restart =
         s -> {
           Machine leader = leaderWithOrWithoutLease(s);
           leader.kill();
           leader.start();
-        });
+        };
+    List<Duration> gaps =
+        LongStream.rangeClosed(1, 30)
+            .mapToObj(seed -> longestGapWhileStarved(seed, restart))
+            .sorted()
+            .toList();
+
+    assertThat(gaps.get(gaps.size() / 2)).as("the median gap").isLessThan(ofMillis(3500));
+    assertThat(gaps.getLast()).as("the longest gap").isLessThan(ofSeconds(8));
   }
 
   /** Such a leader gives IDs without a lease. Here those IDs are Invalid before they are given. */

@@ -175,7 +175,7 @@ class ArchiveOwnerIT {
     String restore = "tidemark restore --archive %s new/east-1/node.toml";
     assertThat(shell.run(restore.formatted(url("archive") + " --rehearsal")).output())
         .contains("has moved to");
-    TakeOver.acceptingLosses(shell, restore.formatted(url("second")));
+    shell.ok(restore.formatted(url("second") + " --take-over"));
   }
 
   @Test
