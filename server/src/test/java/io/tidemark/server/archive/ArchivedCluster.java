@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.Log;
@@ -26,8 +28,10 @@ import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchWriter;
+import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.engine.View;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -49,6 +53,7 @@ final class ArchivedCluster {
   static final Duration DELAY = Duration.ofSeconds(10);
   private static final Space TABLE = new Space(Family.SMALL, "t");
   static final Space RECORD = new Space(Family.RECORD, "r");
+  private static final Space REVOKED = Space.of(Table.REVOKED);
   private static final LogOptions TINY = new LogOptions(2048, 0, 0);
 
   final Archive archive;
@@ -139,7 +144,7 @@ final class ArchivedCluster {
         archive, retention, () -> Instant.ofEpochMilli(millis - jumpMillis));
   }
 
-  /** Does what {@code restore --take-over} does. */
+  /** Records the take-over in its own archive, without asking the gate. */
   void takeOver() throws IOException {
     TxId mark = terms().incarnation();
     var restored = new TxId(terms().termAt(mark.seqno() - 1), mark.seqno() - 1);
@@ -194,6 +199,28 @@ final class ArchivedCluster {
   /** Commits an entry of a few transactions. The nodes learn of it when they next run. */
   void commit() {
     commit(entry(term, end.seqno() + 1));
+  }
+
+  /** Commits a row of the table of revocations. */
+  void revoke(String key) {
+    var writer = new BatchWriter();
+    writer.beginDated(term, end.seqno() + 1, millis, true);
+    writer.write(REVOKED.key(Bytes.utf8(key)), "admin".getBytes(UTF_8));
+    writer.endTransaction();
+    commit(new LogEntry(term, end.seqno() + 1, 1, LogEntry.Kind.DATA, writer.seal().payload()));
+  }
+
+  static List<Row> revocationsIn(Engine state) {
+    List<Row> rows = new ArrayList<>();
+    try (View view = state.view();
+        Cursor cursor = view.scan(REVOKED.start(), REVOKED.end())) {
+      while (cursor.next()) {
+        Bytes stored = Bytes.wrap(cursor.key());
+        Bytes key = stored.slice(REVOKED.key(Bytes.EMPTY).length, stored.length());
+        rows.add(new Row(key, cursor.value().bytes(), state.position()));
+      }
+    }
+    return rows;
   }
 
   /** Commits a new horizon, which ends a file of the record. */
@@ -282,7 +309,7 @@ final class ArchivedCluster {
       if (cycle == null) {
         archiver.step();
       } else {
-        var _ = cycle.step(List::of);
+        var _ = cycle.step(() -> revocationsIn(engine));
         if (!cycle.writer().archiver().equals(archiver)) {
           writeTo(cycle.writer().part(), cycle.writer().archiver());
         }

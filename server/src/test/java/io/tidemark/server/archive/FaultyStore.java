@@ -25,6 +25,7 @@ final class FaultyStore implements ObjectStore {
   boolean isWriteOnce;
 
   boolean isReadOnly;
+  boolean isDown;
 
   int refusals;
   int chunkPuts;
@@ -97,7 +98,7 @@ final class FaultyStore implements ObjectStore {
   }
 
   private void maybeFail() throws IOException {
-    if (random.nextDouble() < faults) {
+    if (isDown || random.nextDouble() < faults) {
       throw new IOException("it is down");
     }
   }
