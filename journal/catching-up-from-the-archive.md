@@ -25,9 +25,36 @@ The last adds no state to consensus. The result goes through the same vetting an
 - The archive can hold commits that a forced recovery gave up. So the leader must have the archive's end in its own log, with the same hash.
 - The entries must lead from the hash of the node's own position to that one.
 - A restore can add revocations that are in no log. So a state from before a restore is never replayed on.
-- After any failure, or 20 s without an answer from the archive, the node fetches a peer's copy as before.
+- After any failure, the node fetches a peer's copy as before.
 
-A replay is chosen while the node has missed under one transaction for every 2,000 bytes of its state. That is an estimate, from 6 µs for a transaction and 300 MB a second for a copy.
+## Which way is quicker
+
+At first a replay was chosen while the node had missed under one transaction for every 2,000 bytes of its state: an estimate, from 6 µs for a transaction and 300 MB a second for a copy. Nothing looked at it again, so [a slow archive stopped commits](bugs/slow-archive-stops-commits.md) for 33 s where a copy took 2.
+
+| Rule | Flaw |
+| --- | --- |
+| Copy whenever commits wait for this node | At 400 GB a copy takes 20 minutes, where the replay of a short absence takes seconds |
+| A fixed limit on the replay's time | Too long for a small state, or too short for a large one |
+| Run both, and take the first | Room for three states, and each slows the other on one disk |
+| Give the replay up once it is behind where a copy would be by now | It throws away a replay that is nearly done |
+| Give it up once its remaining time exceeds the copy's, for good | A node without room for a copy, or on a narrow link, never comes back, where a slow replay used to end |
+| **The same, in both directions** | Chosen. It is `Race` |
+
+The estimate only decides which way begins. A way goes on while its measured pace would end it within the other's whole time and 4 s. It is not judged in its first 4 s, and is credited with 5% of its work, since the first results take longest. The loser is from then on expected to take at least twice as long as the winner, so turns grow and never alternate without end. A copy keeps what it has between turns, and a replay begins again.
+
+At first the 4 s held always. `ArchiveRepairIT` then failed with nine clusters on four cores: a replay of 50 MB from a sound archive was given up after 5.5 s, because the node itself was slow. A change of ways gains little while all other members are up, so the 4 s now hold only while some member is out of reach, and are otherwise 30 s.
+
+The replay's clock leaves out the node's own preparations, such as opening the second engine, which say nothing about the archive. A request to the archive may take only what the rule has left, so no thread needs to be interrupted; an interrupt would close the log's file channels.
+
+On a simulated clock (`RaceTest`), with a copy that is expected to take 1,200 s:
+
+| The copy takes, s | The replay takes, s | Done within, s |
+| --- | --- | --- |
+| 1,200 | 1,100 | 1,100, by the replay |
+| 1,200 | 9,000 | 1,280, by the copy |
+| 40,000 | 3,000 | 3,500, by the replay |
+
+## Measured
 
 In one run of three nodes on ten quiet cores, with a million accounts and the archive in a folder, a node had missed 600,000 transfers. It replayed and installed them in 3.2 s, which is 5.4 µs for each with cold code, and was ready 7.1 s after its start.
 

@@ -10,16 +10,23 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * Gives up on a request that hangs, as one to a mount can for ever. It is for a node that could ask
  * its peers instead, and it only reads. Thread-safe.
+ *
+ * @param patience how long the next request may take
  */
-record ImpatientStore(ObjectStore store, Duration patience) implements ObjectStore {
+record ImpatientStore(ObjectStore store, Supplier<Duration> patience) implements ObjectStore {
   static final Duration PATIENCE = Duration.ofSeconds(20);
 
   /** A request that hangs keeps its thread. */
   private static final Semaphore THREADS = new Semaphore(64);
+
+  ImpatientStore(ObjectStore store, Duration patience) {
+    this(store, () -> patience);
+  }
 
   @Override
   public byte[] get(String name) throws IOException {
@@ -52,6 +59,7 @@ record ImpatientStore(ObjectStore store, Duration patience) implements ObjectSto
   }
 
   private <T> T inTime(Callable<T> request) throws IOException {
+    Duration allowed = patience.get();
     if (!THREADS.tryAcquire()) {
       throw new IOException("it has yet to answer earlier requests");
     }
@@ -66,13 +74,13 @@ record ImpatientStore(ObjectStore store, Duration patience) implements ObjectSto
             });
     var _ = Thread.ofPlatform().name("archive-request").daemon().start(task);
     try {
-      return task.get(patience.toNanos(), TimeUnit.NANOSECONDS);
+      return task.get(allowed.toNanos(), TimeUnit.NANOSECONDS);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException own
           ? own
           : new IOException(String.valueOf(e.getCause()), e);
     } catch (TimeoutException e) {
-      throw new IOException("it has not answered for " + patience.toSeconds() + " s", e);
+      throw new IOException("it has not answered within " + allowed.toMillis() + " ms", e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the node is stopping");

@@ -1,60 +1,79 @@
 package io.tidemark.server.archive;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.replica.Batches;
 import io.tidemark.store.engine.Engine;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
  * The archive's log from one position to the archive's end, for a node that has been away. It only
- * reads the archive, and gives up on one that hangs, since a peer's copy will do instead.
+ * reads the archive, and gives up on one that is too slow, since a peer's copy will do instead.
  */
 public final class MissedLog {
+  /** Says how long a reader may go on, from how fast it gets through its work. */
+  public interface Pace {
+    /** Starts the clock again. */
+    void begin();
+
+    /** Takes how much is left to do, in any one unit. */
+    void noteLeft(long work);
+
+    /** How much longer the next progress may take. Zero once the reader should give up. */
+    Duration patience();
+  }
+
   private static final int READ_BYTES = 8 << 20;
 
   private final Archive archive;
   private final ArchivedLog log;
   private final AtOnce atOnce;
+  private final Pace pace;
 
-  public MissedLog(Archive archive, AtOnce atOnce) {
-    this.archive = archive.impatient();
+  public MissedLog(Archive archive, AtOnce atOnce, Pace pace) {
+    var store =
+        new ImpatientStore(
+            archive.store(), () -> Comparators.min(pace.patience(), ImpatientStore.PATIENCE));
+    this.archive = new Archive(store, archive.key(), archive.cluster(), archive.incarnation());
     this.atOnce = atOnce;
+    this.pace = pace;
     log = new ArchivedLog(this.archive, _ -> {});
   }
 
   /** The end of the archive's log, as its newest head has it. */
   public Optional<LogPosition> end() throws IOException {
+    pace.begin();
     return ChunkHead.newest(archive, _ -> true).map(ChunkHead::end);
   }
 
   /**
    * Takes an engine from one position to another.
    *
-   * @param mostBytes how much log it is worth reading
    * @throws IOException unless the archived entries lead from the one's hash to the other's. The
    *     engine is then of no use
    */
-  public void replay(
-      Engine engine, LogPosition from, LogPosition to, long mostBytes, Consumer<String> progress)
+  public void replay(Engine engine, LogPosition from, LogPosition to, Consumer<String> progress)
       throws IOException {
     // A restore's mark can add revocations, and is in no log.
     if (from.seqno() < to.terms().incarnation().seqno()) {
       throw new IOException("the state is from before the restore at " + to.terms().incarnation());
     }
     LogPosition reached = from;
-    for (long bytes = 0; reached.seqno() < to.seqno(); ) {
-      if (bytes > mostBytes) {
-        throw new IOException("the log that was missed is larger than the state");
+    pace.begin();
+    while (reached.seqno() < to.seqno()) {
+      pace.noteLeft(to.seqno() - reached.seqno());
+      if (pace.patience().isZero()) {
+        throw new IOException("at its pace so far, the replay would be the slower way");
       }
       List<LogEntry> entries = entriesAfter(reached.id(), to);
       for (LogEntry entry : entries) {
         reached = reached.after(entry);
-        bytes += entry.packed().length;
       }
       engine.apply(entries.stream().map(Batches::of).toList());
       engine.maintain();

@@ -38,9 +38,6 @@ final class ArchiveRepair {
   /** The node's own engine keeps its memory meanwhile. */
   private static final long SCRATCH_MEMORY_BYTES = 128 << 20;
 
-  /** Replaying this much takes seconds, however small the state is. */
-  private static final long ALWAYS_REPLAYED_BYTES = 256 << 20;
-
   private static final String DOWNLOAD = "copy";
   private static final AtOnce AT_ONCE = AtOnce.withinHeap(Thread::startVirtualThread);
   private static final long REPORT_NANOS = Duration.ofSeconds(10).toNanos();
@@ -86,14 +83,11 @@ final class ArchiveRepair {
     }
   }
 
-  /** The end of the archive's log, if there is an archive. */
-  Optional<LogPosition> end() throws IOException, InterruptedException {
-    if (!isConfigured()) {
-      return Optional.empty();
-    }
+  /** The end of the archive's log, unless that is empty. There must be an archive. */
+  Optional<LogPosition> end(MissedLog.Pace pace) throws IOException {
     Archive archive = open();
     try (var _ = archive.store()) {
-      return new MissedLog(archive, AT_ONCE).end();
+      return new MissedLog(archive, AT_ONCE, pace).end();
     }
   }
 
@@ -101,7 +95,7 @@ final class ArchiveRepair {
    * Replays the archive's log on a checkpoint of the node's own state, which shares its files, and
    * hands that to the installer. So a failure or a crash leaves the node as it was.
    */
-  void catchUp(Engine own, LogPosition end, Transfers.Installer installer)
+  void catchUp(Engine own, LogPosition end, MissedLog.Pace pace, Transfers.Installer installer)
       throws IOException, ExecutionException, InterruptedException {
     Path state = folder.resolve("state");
     Trees.delete(state);
@@ -111,8 +105,7 @@ final class ArchiveRepair {
       LogPosition from = log.positionAt(own.checkpoint(database).seqno());
       LOG.info("Catching up from {} to {} by the archive's log", from.id(), end.id());
       try (Engine engine = openEngine(state)) {
-        long mostBytes = Math.max(installer.stateBytes(), ALWAYS_REPLAYED_BYTES);
-        new MissedLog(archive, AT_ONCE).replay(engine, from, end, mostBytes, this::report);
+        new MissedLog(archive, AT_ONCE, pace).replay(engine, from, end, this::report);
         var _ = engine.flush();
       }
       installer.install(database, end);

@@ -9,6 +9,7 @@ import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.host.RepairObstacle;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.Report;
+import io.tidemark.server.archive.MissedLog;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.engine.EngineException;
@@ -23,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -53,9 +55,6 @@ final class Repair implements Transfers.Installer {
    * A failed try may have read a whole state from the archive, so it rests this many times as long.
    */
   private static final int ARCHIVE_REST_FACTOR = 4;
-
-  /** Replaying a transaction takes about 6 µs, in which a copy moves this much. */
-  private static final long COPIED_BYTES_FOR_A_REPLAYED_TRANSACTION = 2000;
 
   /** They outlast the start of the links to the peers. */
   private static final int FILE_TRIES = 3;
@@ -206,19 +205,22 @@ final class Repair implements Transfers.Installer {
   }
 
   @Override
-  public Optional<LogPosition> planReplay(long throughSeqno)
-      throws IOException, InterruptedException {
+  public OptionalLong replayableAfter() {
     long own = storage.engine().position().seqno();
-    long furthest = own + stateBytes() / COPIED_BYTES_FOR_A_REPLAYED_TRANSACTION;
-    return storage.needsRepair() || own == 0 || throughSeqno > furthest
-        ? Optional.empty()
-        : fromArchive.end().filter(end -> throughSeqno <= end.seqno() && end.seqno() <= furthest);
+    return storage.needsRepair() || own == 0 || !fromArchive.isConfigured()
+        ? OptionalLong.empty()
+        : OptionalLong.of(own);
   }
 
   @Override
-  public void replayTo(LogPosition position)
+  public Optional<LogPosition> archiveEnd(MissedLog.Pace pace) throws IOException {
+    return fromArchive.end(pace);
+  }
+
+  @Override
+  public void replayTo(LogPosition position, MissedLog.Pace pace)
       throws IOException, ExecutionException, InterruptedException {
-    fromArchive.catchUp(storage.engine(), position, this);
+    fromArchive.catchUp(storage.engine(), position, pace, this);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.server.transfer;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.log.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +34,9 @@ final class Fetcher {
   /** A commit that has only just been archived reaches the leader's engine within this time. */
   private static final Duration DRAIN_TIME = Duration.ofMillis(500);
 
+  /** What a replay is expected to take, until its pace has been measured. */
+  private static final double SECONDS_FOR_A_REPLAYED_TRANSACTION = 6e-6;
+
   private static final Duration HOLD_EVERY = Duration.ofSeconds(2);
   private static final long REPORT_EVERY_BYTES = 4L << 30;
 
@@ -45,15 +50,12 @@ final class Fetcher {
 
   private record Asked(Chunk chunk, CompletableFuture<byte[]> reply) {}
 
-  private interface Sink {
-    void take(Chunk chunk, byte[] encoded) throws IOException;
-  }
-
   private final Folders folders;
   private final Neighbours neighbours;
   private final CatchUp catchUp;
+  private final BooleanSupplier isAnyPeerAway;
 
-  /** Failures since each source last delivered a whole file. */
+  /** Failures since each source last delivered a chunk. */
   private final Map<String, Integer> failures = new HashMap<>();
 
   /** The sources whose last offer was not known to be of this node's history. */
@@ -61,17 +63,19 @@ final class Fetcher {
 
   private @Nullable String unfinishedSource;
   private long installedSeqno = -1;
+  private long attemptEndedNanos;
 
-  /**
-   * After a replay has failed or been ruled out, only a peer's copy is tried until one is
-   * installed.
-   */
-  private boolean awaitsCopy;
+  /** Null until a checkpoint is needed, and again once one is installed. */
+  private @Nullable Race race;
+
+  /** What the last attempt has fetched, down to the chunk. */
+  private @Nullable Incoming unfinished;
 
   /** The log's source has trimmed through here, so an earlier checkpoint is of no use. */
   private volatile long neededSeqno;
 
-  Fetcher(Folders folders, Neighbours neighbours, CatchUp catchUp) {
+  Fetcher(Folders folders, Neighbours neighbours, CatchUp catchUp, BooleanSupplier isAnyPeerAway) {
+    this.isAnyPeerAway = isAnyPeerAway;
     this.catchUp = catchUp;
     this.folders = folders;
     this.neighbours = neighbours;
@@ -82,16 +86,52 @@ final class Fetcher {
     neededSeqno = throughSeqno;
   }
 
-  /** Lets the next attempt fetch what has been installed before, as that is now damaged. */
-  void forgetInstall() {
+  /** The state is damaged: what was installed may be fetched again, and nothing replayed on it. */
+  void beginRepair() {
     installedSeqno = -1;
+    race = null;
   }
 
   Set<String> foreign() {
     return Set.copyOf(foreign);
   }
 
-  /** Makes one attempt. The consensus core keeps asking for as long as it needs a checkpoint. */
+  /**
+   * Makes one attempt, in the way that seems quicker now. The consensus core keeps asking for as
+   * long as it needs a checkpoint.
+   */
+  void catchUp(String leader, long throughSeqno, Transfers.Installer installer)
+      throws InterruptedException {
+    if (throughSeqno <= installedSeqno) {
+      return;
+    }
+    // A need that has passed by itself leaves its race behind.
+    if (race == null || System.nanoTime() - attemptEndedNanos > WAIT_FOR_ROOM.toNanos()) {
+      race = newRace(throughSeqno, installer);
+    }
+    Race ways = race;
+    if (installer.replayableAfter().isEmpty()) {
+      ways.ruleOutReplay();
+    } else if (!ways.isReplaying() && ways.isLost()) {
+      ways.changeWays();
+    }
+    if (ways.isReplaying()) {
+      replay(ways, leader, throughSeqno, installer);
+    }
+    attempt(leader, throughSeqno, installer);
+    attemptEndedNanos = System.nanoTime();
+  }
+
+  private Race newRace(long throughSeqno, Transfers.Installer installer) {
+    long missed = throughSeqno - installer.replayableAfter().orElse(0);
+    return new Race(
+        missed * SECONDS_FOR_A_REPLAYED_TRANSACTION,
+        (double) installer.stateBytes() / TransferSource.BYTES_PER_SECOND,
+        isAnyPeerAway,
+        System::nanoTime);
+  }
+
+  /** Makes one attempt at a peer's copy. */
   void attempt(String leader, long throughSeqno, Transfers.Installer installer)
       throws InterruptedException {
     String source = throughSeqno <= installedSeqno ? null : chooseSource(leader, throughSeqno);
@@ -107,24 +147,22 @@ final class Fetcher {
     }
   }
 
-  /** Tries to catch up without a peer's copy, and says whether that is no longer needed. */
-  boolean replayFromArchive(String leader, long throughSeqno, Transfers.Installer installer)
+  /** Installs the archive's end, or else gives the copy its turn. */
+  private void replay(Race ways, String leader, long throughSeqno, Transfers.Installer installer)
       throws InterruptedException {
-    if (awaitsCopy || throughSeqno <= installedSeqno) {
-      return false;
-    }
-    awaitsCopy = true;
     try {
-      Optional<LogPosition> end = installer.planReplay(throughSeqno);
+      Optional<LogPosition> end =
+          installer.archiveEnd(ways).filter(position -> position.seqno() >= throughSeqno);
       if (end.isPresent()) {
-        replayTo(vouchedBy(leader, end.get()), installer);
+        replayTo(vouchedBy(leader, end.get()), ways, installer);
+      } else {
+        ways.ruleOutReplay();
       }
-      return end.isPresent();
     } catch (IOException | ExecutionException | RuntimeException e) {
       LOG.warn(
           "This node cannot catch up from the archive, and fetches a peer's state: {}",
           e.toString());
-      return false;
+      ways.changeWays();
     }
   }
 
@@ -156,13 +194,13 @@ final class Fetcher {
     }
   }
 
-  private void replayTo(LogPosition position, Transfers.Installer installer)
+  private void replayTo(LogPosition position, Race ways, Transfers.Installer installer)
       throws IOException, ExecutionException, InterruptedException {
     installer.vet(position, true);
     Thread holder = Thread.startVirtualThread(() -> holdUntilInterrupted(position.seqno()));
     try {
       InstalledPosition.write(folders, position);
-      installer.replayTo(position);
+      installer.replayTo(position, ways);
     } finally {
       holder.interrupt();
     }
@@ -203,13 +241,17 @@ final class Fetcher {
       unfinishedSource = null;
       throw e;
     }
-    var incoming = new Incoming(folders, manifest);
+    Incoming incoming =
+        unfinished != null && manifest.id() == resumeId && unfinished.manifest().id() == resumeId
+            ? unfinished
+            : new Incoming(folders, manifest);
+    unfinished = incoming;
     long sharedBytes = shareRecord(incoming);
     long shortfall = incoming.shortfallBytes(installer.reserveBytes());
     if (shortfall > 0 && shortfall <= installer.spareBytes() - sharedBytes) {
       LOG.info(
           "There is no room for the checkpoint from {}. Checking it before making some", source);
-      download(source, incoming, incoming::check);
+      download(source, incoming.checking());
       installer.makeRoom(shortfall);
       shortfall = incoming.shortfallBytes(installer.reserveBytes());
     }
@@ -223,9 +265,7 @@ final class Fetcher {
         source,
         incoming.missingBytes(),
         manifest.totalBytes());
-    unfinishedSource = source;
-    download(source, incoming, incoming::write);
-    unfinishedSource = null;
+    download(source, incoming.storing());
 
     var _ = neighbours.ask(source, new TransferCall.Done());
     // An install may wait for a stalled disk for longer than a hold lasts.
@@ -265,7 +305,8 @@ final class Fetcher {
 
   private void noteInstalled(LogPosition position) {
     Incoming.discard(folders);
-    awaitsCopy = false;
+    unfinished = null;
+    race = null;
     installedSeqno = position.seqno();
     failures.clear();
     catchUp.begin();
@@ -279,7 +320,7 @@ final class Fetcher {
             + " takes that much, it gives that up once all other members are up",
         shortfallBytes,
         folders.data());
-    Thread.sleep(WAIT_FOR_ROOM);
+    Thread.sleep(race == null ? WAIT_FOR_ROOM : Comparators.min(WAIT_FOR_ROOM, race.patience()));
   }
 
   private void holdUntilInterrupted(long seqno) {
@@ -293,16 +334,24 @@ final class Fetcher {
     }
   }
 
-  private void download(String source, Incoming incoming, Sink sink)
+  /**
+   * Asks for one chunk at first, and for one more at once with each that arrives. Replies overtake
+   * each other, so a link that soon resets might otherwise never carry the oldest.
+   */
+  private void download(String source, Incoming.Pass pass)
       throws IOException, ExecutionException, InterruptedException {
-    Manifest manifest = incoming.manifest();
+    unfinishedSource = source;
+    Manifest manifest = pass.manifest();
     long totalBytes = manifest.totalBytes();
-    long doneBytes = totalBytes - incoming.missingBytes();
+    long doneBytes = totalBytes - pass.missingBytes();
     long holdDueNanos = System.nanoTime();
-    Iterator<Chunk> missing = incoming.missing();
+    Iterator<Chunk> missing = pass.missing();
     Queue<Asked> asked = new ArrayDeque<>();
-    while (missing.hasNext() || !asked.isEmpty()) {
-      while (missing.hasNext() && asked.size() < CHUNKS_IN_FLIGHT) {
+    for (int most = 1;
+        missing.hasNext() || !asked.isEmpty();
+        most = Math.min(most + 1, CHUNKS_IN_FLIGHT)) {
+      requireQuickerWay(totalBytes - doneBytes);
+      while (missing.hasNext() && asked.size() < most) {
         Chunk chunk = missing.next();
         asked.add(
             new Asked(chunk, neighbours.ask(source, new TransferCall.Read(manifest.id(), chunk))));
@@ -313,7 +362,7 @@ final class Fetcher {
       }
       Asked oldest = asked.remove();
       try {
-        sink.take(oldest.chunk(), oldest.reply().get());
+        pass.take(oldest.chunk(), oldest.reply().get());
       } catch (Incoming.DamagedFileException e) {
         var _ = neighbours.ask(source, new TransferCall.Doubt(oldest.chunk().file()));
         throw e;
@@ -323,13 +372,20 @@ final class Fetcher {
       if (doneBytes % REPORT_EVERY_BYTES < bytes) {
         LOG.info("Fetched {} of {} bytes from {}", doneBytes, totalBytes, source);
       }
-      if (oldest.chunk().offset() + Chunk.MAX_DATA_BYTES
-          >= oldest.chunk().fileIn(manifest).bytes()) {
-        failures.remove(source);
-      }
+      failures.remove(source);
       if (System.nanoTime() - holdDueNanos >= 0) {
         holdDueNanos = System.nanoTime() + HOLD_EVERY.toNanos();
         neighbours.hold(manifest.position().seqno());
+      }
+    }
+    unfinishedSource = null;
+  }
+
+  private void requireQuickerWay(long leftBytes) throws IOException {
+    if (race != null) {
+      race.noteLeft(leftBytes);
+      if (race.isLost()) {
+        throw new IOException("at its pace so far, a replay from the archive would be quicker");
       }
     }
   }

@@ -1,6 +1,6 @@
 package io.tidemark.server.transfer;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import com.google.common.collect.Iterators;
 import io.tidemark.log.UnknownFormatException;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.disk.FileDisk;
@@ -19,9 +19,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A checkpoint being put together on disk. Whole files survive a restart; a partial one does not.
+ * A checkpoint being put together on disk. Each chunk survives an interruption, and each whole file
+ * a restart too.
  */
 final class Incoming {
   private static final String MANIFEST = "manifest";
@@ -35,7 +37,8 @@ final class Incoming {
   private final Disk disk;
   private final Set<String> whole;
   private final List<StateFile> keptFromEarlier;
-  private final CRC32C checksum = new CRC32C();
+  private final Pass storing;
+  private final Pass checking = new Pass(new HashSet<>(), false);
 
   /**
    * A file does not match the checksum that it was written with, so the source's own is damaged.
@@ -49,6 +52,68 @@ final class Incoming {
   }
 
   /**
+   * One way through the missing files, which goes on where it was interrupted. A file's checksum is
+   * kept running over all of its chunks, in whichever attempt they came.
+   */
+  final class Pass {
+    private final Set<String> passed;
+    private final boolean stores;
+    private final CRC32C checksum = new CRC32C();
+
+    /** The next chunk of a file that has been begun, or null between two files. */
+    private @Nullable Chunk next;
+
+    private Pass(Set<String> passed, boolean stores) {
+      this.passed = passed;
+      this.stores = stores;
+    }
+
+    Manifest manifest() {
+      return manifest;
+    }
+
+    /** The chunks to {@link #take}, in this order. */
+    Iterator<Chunk> missing() {
+      Chunk from = next;
+      return Iterators.filter(
+          Chunk.allOf(manifest, file -> lacks(manifest.files().get(file))),
+          chunk -> from == null || chunk.file() != from.file() || chunk.offset() >= from.offset());
+    }
+
+    long missingBytes() {
+      long begun = next != null && lacks(next.fileIn(manifest)) ? next.offset() : 0;
+      return manifest.files().stream().filter(this::lacks).mapToLong(StateFile::bytes).sum()
+          - begun;
+    }
+
+    void take(Chunk chunk, byte[] encoded) throws IOException {
+      ByteBuffer data = chunk.decode(manifest, encoded);
+      StateFile target = chunk.fileIn(manifest);
+      long end = chunk.offset() + data.remaining();
+      next = null; // After a failure from here on, the file is begun again.
+      if (chunk.offset() == 0) {
+        checksum.reset();
+      }
+      checksum.update(data.duplicate());
+      if (end == target.bytes() && (int) checksum.getValue() != target.crc32c()) {
+        throw new DamagedFileException(target);
+      }
+      if (stores) {
+        store(target, chunk.offset(), data);
+      }
+      if (end == target.bytes()) {
+        passed.add(target.name());
+      } else {
+        next = new Chunk(chunk.file(), end);
+      }
+    }
+
+    private boolean lacks(StateFile file) {
+      return !whole.contains(file.name()) && !passed.contains(file.name());
+    }
+  }
+
+  /**
    * Keeps the files of an earlier attempt that this checkpoint has too, as most old ones will be.
    */
   Incoming(Folders folders, Manifest manifest) {
@@ -57,6 +122,7 @@ final class Incoming {
     this.disk = new FileDisk(folder);
     Set<StateFile> earlier = Set.copyOf(manifestIn(folders).map(Manifest::files).orElse(List.of()));
     this.whole = new HashSet<>();
+    storing = new Pass(whole, true);
     manifest.files().stream().filter(earlier::contains).map(StateFile::name).forEach(whole::add);
     whole.retainAll(Set.copyOf(disk.list()));
     keptFromEarlier =
@@ -114,16 +180,18 @@ final class Incoming {
     }
   }
 
-  /** The chunks to {@link #write}, in this order. */
-  Iterator<Chunk> missing() {
-    return Chunk.allOf(manifest, file -> !whole.contains(manifest.files().get(file).name()));
+  /** Stores the missing files. */
+  Pass storing() {
+    return storing;
+  }
+
+  /** Holds the missing files against their checksums, and stores nothing. */
+  Pass checking() {
+    return checking;
   }
 
   long missingBytes() {
-    return manifest.files().stream()
-        .filter(file -> !whole.contains(file.name()))
-        .mapToLong(StateFile::bytes)
-        .sum();
+    return storing.missingBytes();
   }
 
   /** How much more free disk the missing files need, if they are to leave some. */
@@ -131,28 +199,10 @@ final class Incoming {
     return Math.max(0, missingBytes() + reserveBytes - disk.freeBytes());
   }
 
-  /** Takes the next chunk without storing it, and returns its data. */
-  @CanIgnoreReturnValue
-  ByteBuffer check(Chunk chunk, byte[] encoded) throws IOException {
-    ByteBuffer data = chunk.decode(manifest, encoded);
-    StateFile target = chunk.fileIn(manifest);
-    if (chunk.offset() == 0) {
-      checksum.reset();
-    }
-    checksum.update(data.duplicate());
-    if (chunk.offset() + data.remaining() == target.bytes()
-        && (int) checksum.getValue() != target.crc32c()) {
-      throw new DamagedFileException(target);
-    }
-    return data;
-  }
-
-  void write(Chunk chunk, byte[] encoded) throws IOException {
-    ByteBuffer data = check(chunk, encoded);
-    StateFile target = chunk.fileIn(manifest);
-    long end = chunk.offset() + data.remaining();
-    try (Disk.File file = chunk.offset() == 0 ? disk.create(PARTIAL) : disk.open(PARTIAL)) {
-      file.write(chunk.offset(), data);
+  private void store(StateFile target, long offset, ByteBuffer data) throws IOException {
+    long end = offset + data.remaining();
+    try (Disk.File file = offset == 0 ? disk.create(PARTIAL) : disk.open(PARTIAL)) {
+      file.write(offset, data);
       if (end == target.bytes() || end % SYNC_EVERY_BYTES == 0) {
         file.sync();
       }
@@ -160,7 +210,6 @@ final class Incoming {
     if (end == target.bytes()) {
       readBack(PARTIAL, target);
       disk.rename(PARTIAL, target.name());
-      whole.add(target.name());
     }
   }
 

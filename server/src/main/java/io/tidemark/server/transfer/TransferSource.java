@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * both go once that peer has been quiet for ten minutes, which outlasts a restart.
  */
 final class TransferSource {
+  /** The most that a node which is committing sends. */
+  static final long BYTES_PER_SECOND = 320L << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(TransferSource.class);
   private static final long QUIET_NANOS = Duration.ofMinutes(10).toNanos();
 

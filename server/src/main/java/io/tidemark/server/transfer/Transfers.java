@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
+import io.tidemark.server.archive.MissedLog;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.peer.Lane;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
 import io.tidemark.store.engine.DamagedState;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -48,17 +51,18 @@ public final class Transfers implements AutoCloseable {
     default void vet(LogPosition position, boolean isVouchedFor)
         throws IOException, ExecutionException, InterruptedException {}
 
-    /**
-     * Where the archive's log ends, if replaying that on this node's own state would take it
-     * through a sequence number, and would cost less than a peer's copy.
-     */
-    default Optional<LogPosition> planReplay(long throughSeqno)
-        throws IOException, InterruptedException {
+    /** The position of this node's state, if an archive's log could be replayed on that. */
+    default OptionalLong replayableAfter() {
+      return OptionalLong.empty();
+    }
+
+    /** Where the archive's log ends. */
+    default Optional<LogPosition> archiveEnd(MissedLog.Pace pace) throws IOException {
       return Optional.empty();
     }
 
     /** Makes a checkpoint at a position by that replay, and {@linkplain #install installs} it. */
-    default void replayTo(LogPosition position)
+    default void replayTo(LogPosition position, MissedLog.Pace pace)
         throws IOException, ExecutionException, InterruptedException {}
 
     /**
@@ -96,8 +100,6 @@ public final class Transfers implements AutoCloseable {
     default void noPeerCanHelp() throws InterruptedException {}
   }
 
-  private static final long BYTES_PER_SECOND = 320L << 20;
-
   // As many threads as requests in flight, which each peer bounds.
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("transfer-", 1).daemon().factory());
@@ -131,12 +133,19 @@ public final class Transfers implements AutoCloseable {
             engine,
             damagedState,
             log,
-            new Pacer(BYTES_PER_SECOND, Chunk.MAX_DATA_BYTES, Duration.ofMinutes(1)));
+            new Pacer(
+                TransferSource.BYTES_PER_SECOND, Chunk.MAX_DATA_BYTES, Duration.ofMinutes(1)));
     var calls = peers.openCalls(Topic.TRANSFER, this::serve);
     neighbours = new Neighbours(config, calls);
     this.engine = engine;
     catchUp = new CatchUp(folders, neighbours);
-    fetcher = new Fetcher(folders, neighbours, catchUp);
+    fetcher =
+        new Fetcher(
+            folders,
+            neighbours,
+            catchUp,
+            () ->
+                !neighbours.names().stream().allMatch(name -> peers.isConnected(name, Lane.CALLS)));
     repairDriver = new RangeRepairDriver(folders, neighbours, damagedState, log);
     if (Incoming.manifestIn(folders).stream()
         .anyMatch(left -> left.position().seqno() <= engine.position().seqno())) {
@@ -193,8 +202,8 @@ public final class Transfers implements AutoCloseable {
           try {
             if (isRepair) {
               repair(leader, throughSeqno, installer);
-            } else if (!fetcher.replayFromArchive(leader, throughSeqno, installer)) {
-              fetcher.attempt(leader, throughSeqno, installer);
+            } else {
+              fetcher.catchUp(leader, throughSeqno, installer);
             }
           } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
@@ -209,7 +218,7 @@ public final class Transfers implements AutoCloseable {
     if (installer.replacesFiles(leader)) {
       return;
     }
-    fetcher.forgetInstall();
+    fetcher.beginRepair();
     RangeRepairDriver.Finding finding = repairDriver.attempt(installer, fetcher.foreign());
     if (finding != RangeRepairDriver.Finding.PUT_TOGETHER) {
       // A peer that was too slow for the survey may still give a checkpoint.

@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A node that has only its log gets the exact state from the archive, or none. */
 class ArchivedStateTest {
+  private static final MissedLog.Pace UNHURRIED = new Allowing(Duration.ofHours(1));
   private static final AtOnce IN_TURN = new AtOnce(Runnable::run, 3);
 
   private final Random random = new Random(1);
@@ -103,21 +104,39 @@ class ArchivedStateTest {
   @Test
   void aNodeThatWasAwayReplaysOnlyALogThatContinuesItsOwn() throws Exception {
     ArchivedCluster cluster = archiveDays(founded(archive, random), 1);
-    LogPosition left = new MissedLog(archive, IN_TURN).end().orElseThrow();
+    LogPosition left = new MissedLog(archive, IN_TURN, UNHURRIED).end().orElseThrow();
     cluster.committed.flush();
     MemoryEngine away = cluster.committed.afterCrash();
     MemoryEngine forked = cluster.committed.afterCrash();
     cluster.term++;
     archiveDays(cluster, 1);
-    var missed = new MissedLog(archive, IN_TURN);
+    var missed = new MissedLog(archive, IN_TURN, UNHURRIED);
     LogPosition end = missed.end().orElseThrow();
 
-    missed.replay(away, left, end, Long.MAX_VALUE, _ -> {});
+    missed.replay(away, left, end, _ -> {});
 
     assertThat(StateDigest.of(away.view())).isEqualTo(StateDigest.of(cluster.committed.view()));
     LogPosition otherHistory = new LogPosition(left.id(), left.hash() + 1, left.terms());
-    assertThatThrownBy(() -> missed.replay(forked, otherHistory, end, Long.MAX_VALUE, _ -> {}))
+    assertThatThrownBy(() -> missed.replay(forked, otherHistory, end, _ -> {}))
         .hasMessageContaining("does not lead");
+  }
+
+  @Test
+  void aReplayEndsAsSoonAsItsPaceAllowsNoMoreTime() throws Exception {
+    ArchivedCluster cluster = archiveDays(founded(archive, random), 1);
+    LogPosition end = new MissedLog(archive, IN_TURN, UNHURRIED).end().orElseThrow();
+    var missed = new MissedLog(archive, IN_TURN, new Allowing(Duration.ZERO));
+
+    assertThatThrownBy(() -> missed.replay(cluster.committed, LogPosition.ORIGIN, end, _ -> {}))
+        .hasMessageContaining("the slower way");
+  }
+
+  private record Allowing(Duration patience) implements MissedLog.Pace {
+    @Override
+    public void begin() {}
+
+    @Override
+    public void noteLeft(long work) {}
   }
 
   private ArchivedCluster founded(Archive place, Random draws) {

@@ -48,9 +48,24 @@ class IncomingTest {
         .hasMessageContaining("did not store");
   }
 
+  @Test
+  void aFilesChecksumCoversTheChunksThatCameBeforeAnInterruption() throws IOException {
+    Incoming.Pass pass = new Incoming(new Folders(data), MANIFEST).checking();
+    var first = new Chunk(0, 0);
+    var second = new Chunk(0, Chunk.MAX_DATA_BYTES);
+    pass.take(first, first.encode(MANIFEST, ByteBuffer.allocate(BYTES - 1).put(0, (byte) 1)));
+    assertThat(pass.missing()).toIterable().containsExactly(second);
+
+    assertThatThrownBy(() -> pass.take(second, second.encode(MANIFEST, ByteBuffer.allocate(1))))
+        .isInstanceOf(Incoming.DamagedFileException.class);
+    assertThat(pass.missing()).toIterable().containsExactly(first, second);
+  }
+
   private static void write(Incoming incoming, long offset) throws IOException {
     var chunk = new Chunk(0, offset);
-    incoming.write(chunk, chunk.encode(MANIFEST, ByteBuffer.allocate(chunk.dataBytes(MANIFEST))));
+    incoming
+        .storing()
+        .take(chunk, chunk.encode(MANIFEST, ByteBuffer.allocate(chunk.dataBytes(MANIFEST))));
   }
 
   private void spoil(String name) throws IOException {

@@ -52,7 +52,9 @@ class SharedRecordTest {
     var incoming = new Incoming(folders, new Manifest(1, LogPosition.ORIGIN, offered));
     assertThat(incoming.shareRecordWith(folders.state())).isEqualTo(record.getFirst().bytes());
 
-    assertThat(Streams.stream(incoming.missing()).map(chunk -> chunk.fileIn(incoming.manifest())))
+    assertThat(
+            Streams.stream(incoming.storing().missing())
+                .map(chunk -> chunk.fileIn(incoming.manifest())))
         .filteredOn(record::contains)
         .containsExactly(record.get(1), record.get(2));
   }

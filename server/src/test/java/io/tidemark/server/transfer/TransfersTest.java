@@ -9,6 +9,7 @@ import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogPosition;
+import io.tidemark.server.archive.MissedLog;
 import io.tidemark.server.peer.Lane;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.TestNetwork;
@@ -25,16 +26,20 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node e1 leads, and w2 catches up. Their regions are their first letters. */
 class TransfersTest {
@@ -154,12 +159,22 @@ class TransfersTest {
           }
 
           @Override
-          public Optional<LogPosition> planReplay(long throughSeqno) {
+          public OptionalLong replayableAfter() {
+            return OptionalLong.of(1);
+          }
+
+          @Override
+          public long stateBytes() {
+            return 1 << 20;
+          }
+
+          @Override
+          public Optional<LogPosition> archiveEnd(MissedLog.Pace pace) {
             return Optional.of(archiveEnd);
           }
 
           @Override
-          public void replayTo(LogPosition position) {
+          public void replayTo(LogPosition position, MissedLog.Pace pace) {
             installed.complete(position);
           }
         });
@@ -297,7 +312,7 @@ class TransfersTest {
   }
 
   @Test
-  void aDamagedChunkIsNoticedAndOnlyItsFileIsFetchedAgain() throws IOException {
+  void aDamagedChunkIsNoticedAndNothingBeforeItIsFetchedAgain() throws IOException {
     Machine giver = machine("e1");
     // An engine ends its first flush at a random point. After that, one flush makes one file.
     giver.commit(1, 1).engine.flush();
@@ -327,9 +342,61 @@ class TransfersTest {
     Chunk damaged = secondOfLastLargeFile(offered.join());
     assertThat(reads.count(damaged)).isEqualTo(2);
     assertThat(reads.elementSet())
-        .filteredOn(chunk -> chunk.file() < damaged.file())
+        .filteredOn(
+            chunk -> chunk.file() < damaged.file() || chunk.equals(new Chunk(damaged.file(), 0)))
         .hasSizeGreaterThan(5)
         .allMatch(chunk -> reads.count(chunk) == 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyEndsOnALinkThatResetsAfterEveryChunk(boolean isCheckedFirst) throws IOException {
+    Machine giver = machine("e1").commit(1, 1);
+    giver.engine.flush();
+    giver.commit(1, 40).engine.flush();
+    TransferSource source = sourceOn(giver);
+    var chunksUntilReset = new AtomicInteger();
+    answerAs(
+        "e1",
+        request -> {
+          if (request instanceof TransferCall.Offer) {
+            chunksUntilReset.set(1);
+          } else if (request instanceof TransferCall.Read
+              && chunksUntilReset.getAndDecrement() <= 0) {
+            throw new IOException("connection reset");
+          }
+          return source.serve("w2", request);
+        });
+    Member behind = startBehind("e1");
+    var hasRoom = new AtomicBoolean(!isCheckedFirst);
+
+    catchUp(
+        behind,
+        41,
+        new Transfers.Installer() {
+          @Override
+          public void install(Path folder, LogPosition position) {
+            behind.machine.engine.replaceWith(folder);
+            installed.complete(position);
+          }
+
+          @Override
+          public long reserveBytes() {
+            return hasRoom.get() ? 0 : 1L << 60;
+          }
+
+          @Override
+          public long spareBytes() {
+            return Long.MAX_VALUE;
+          }
+
+          @Override
+          public void makeRoom(long bytes) {
+            hasRoom.set(true);
+          }
+        });
+
+    assertThat(behind.machine.digest()).isEqualTo(giver.digest());
   }
 
   private static Chunk secondOfLastLargeFile(Manifest manifest) {
@@ -426,9 +493,9 @@ class TransfersTest {
     await("e1 is connected", () -> behind.peers.isConnected("e1", Lane.CALLS));
     var first = Manifest.decode(source.serve("w2", new TransferCall.Offer(0)));
     var begun = new Incoming(new Folders(behind.machine.data.path()), first);
-    for (Iterator<Chunk> chunks = begun.missing(); chunks.hasNext(); ) {
+    for (Iterator<Chunk> chunks = begun.storing().missing(); chunks.hasNext(); ) {
       Chunk chunk = chunks.next();
-      begun.write(chunk, source.serve("w2", new TransferCall.Read(first.id(), chunk)));
+      begun.storing().take(chunk, source.serve("w2", new TransferCall.Read(first.id(), chunk)));
     }
     giver.commit(2, 5);
 
