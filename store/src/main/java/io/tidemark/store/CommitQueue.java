@@ -15,7 +15,7 @@ import java.util.function.LongFunction;
  * reader must notice gaps, and fill them {@linkplain #fromLog from the log} or elsewhere.
  */
 public final class CommitQueue {
-  private static final long MOST_BYTES = 32 << 20;
+  private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final LongFunction<List<TxBatch>> log;
   private final Queue<TxBatch> arrived = new ConcurrentLinkedQueue<>();

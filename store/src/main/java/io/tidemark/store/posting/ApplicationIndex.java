@@ -30,7 +30,8 @@ final class ApplicationIndex implements AutoCloseable {
   private static final int MOST_REBUILT_BYTES = 32 << 20;
 
   /** With this many bytes of keys a run is full, even if it has few postings. */
-  private static final int KEY_BYTES_IN_RUN = 24 << 20;
+  private static final long KEY_BYTES_IN_RUN =
+      Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private record Runs(List<RunFile> files, OpenRun open) {}
 

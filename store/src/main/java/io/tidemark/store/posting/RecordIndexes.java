@@ -42,7 +42,11 @@ public final class RecordIndexes implements AutoCloseable {
   public static final Duration PERIOD = Duration.ofMillis(50);
 
   private static final Logger LOG = LoggerFactory.getLogger(RecordIndexes.class);
-  private static final int POSTINGS_IN_RUN = 480_000;
+
+  /** A posting takes about 70 bytes, and two runs are on the heap while one is written out. */
+  private static final int POSTINGS_IN_RUN =
+      (int) Math.min(480_000, Runtime.getRuntime().maxMemory() / 3000);
+
   private static final long UPKEEP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MERGE_TURN_NANOS = Duration.ofMillis(25).toNanos();
   private static final long RETRY_NANOS = Duration.ofSeconds(30).toNanos();
