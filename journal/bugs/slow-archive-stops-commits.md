@@ -12,4 +12,6 @@ Kind: availability. State: fixed.
 
 **Test.** `RaceTest`, and `ArchivedStateTest.aReplayEndsAsSoonAsItsPaceAllowsNoMoreTime`.
 
+With the fix, the tester's script saw the first commit after 8.2 s, on a busy machine. With a hung archive the node gave it up after 4 s, and had installed a copy 3.6 s later.
+
 **Cost.** A slow archive still gets about 4 s to name its end, and 4 s to show its pace.

@@ -157,6 +157,11 @@ final class ChangePages implements FeedPages<FeedPage> {
     return built;
   }
 
+  @Override
+  public FeedPage empty(FeedPosition at) {
+    return FeedPage.newBuilder().setThrough(Wire.version(at.id())).build();
+  }
+
   private FeedTransaction.Builder describe(LoggedTransaction transaction) {
     var described = FeedTransaction.newBuilder().setTxid(Wire.version(transaction.id()));
     LoggedTransaction.Call call = transaction.call();

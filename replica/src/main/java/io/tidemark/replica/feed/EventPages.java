@@ -185,6 +185,11 @@ final class EventPages implements FeedPages<EventPage> {
     return built;
   }
 
+  @Override
+  public EventPage empty(FeedPosition at) {
+    return EventPage.newBuilder().setCursor(at.toString()).build();
+  }
+
   private List<EventType> types(ReadRights access) {
     return access.catalog().latest().events(application);
   }

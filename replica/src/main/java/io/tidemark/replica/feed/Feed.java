@@ -17,6 +17,7 @@ import io.tidemark.replica.tail.Viewer;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.app.Deployment;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -71,7 +72,11 @@ public final class Feed<P extends Message> {
   /** Since when this node has been unable to move the feed on, if it is now. */
   private @Nullable Long stuckSinceNanos;
 
-  private volatile boolean closed;
+  /** The page that is being made, if a heartbeat has been sent in its place. */
+  private volatile @Nullable CompletableFuture<Optional<P>> overdue;
+
+  /** Ends the present wait for a page: with a heartbeat, or with nothing once the page is made. */
+  private volatile CompletableFuture<Optional<P>> waiting = completedFuture(Optional.empty());
 
   Feed(
       ReadSources sources,
@@ -90,6 +95,18 @@ public final class Feed<P extends Message> {
 
   /** The next page, or nothing once closed. Call it again only when that has completed. */
   public CompletableFuture<Optional<P>> next() {
+    var wait = new CompletableFuture<Optional<P>>();
+    waiting = wait;
+    CompletableFuture<Optional<P>> page = Objects.requireNonNullElseGet(overdue, this::beginPage);
+    var _ = page.whenComplete((_, _) -> wait.complete(Optional.empty()));
+    return wait.thenCompose(
+        heartbeat -> {
+          overdue = heartbeat.isPresent() ? page : null;
+          return heartbeat.isPresent() ? completedFuture(heartbeat) : page;
+        });
+  }
+
+  private CompletableFuture<Optional<P>> beginPage() {
     if (catalog == null) {
       resume = resume.thenCompose(after -> host.run(FeedHost.Lane.START, () -> begin(after)));
     }
@@ -100,7 +117,7 @@ public final class Feed<P extends Message> {
 
   /** Any thread may call this, at any time. */
   public void close() {
-    closed = true;
+    log.close();
   }
 
   /** Checks the request, and selects what to read. */
@@ -117,17 +134,59 @@ public final class Feed<P extends Message> {
   private void poll(CompletableFuture<Optional<P>> result) {
     var _ =
         resume
-            .thenCompose(after -> log.read(after, selection, found -> step(after, found)))
+            .thenCompose(
+                after ->
+                    log.read(
+                        after,
+                        selection,
+                        found -> step(after, found),
+                        read -> beatDuring(read, after)))
             .whenComplete(
                 (page, thrown) -> {
                   if (thrown != null) {
                     result.completeExceptionally(thrown);
-                  } else if (page.isPresent() || closed) {
+                  } else if (page.isPresent() || log.isClosed()) {
                     result.complete(page);
                   } else {
                     poll(result);
                   }
                 });
+  }
+
+  /** Repeats the reader's place for as long as a read waits for its turn, or for the archive. */
+  private void beatDuring(CompletableFuture<?> read, FeedPosition after) {
+    var _ =
+        host.after(CommittedTail.HEARTBEAT.dividedBy(2))
+            .thenRun(
+                () -> {
+                  // In this order, since a later wait follows a page that has passed this place.
+                  CompletableFuture<Optional<P>> wait = waiting;
+                  if (!read.isDone() && !log.isClosed()) {
+                    beat(wait, after);
+                    beatDuring(read, after);
+                  }
+                });
+  }
+
+  private void beat(CompletableFuture<Optional<P>> wait, FeedPosition after) {
+    var _ =
+        host.run(FeedHost.Lane.TAIL, () -> heartbeatAt(after))
+            .whenComplete(
+                (page, refusal) -> {
+                  if (refusal == null) {
+                    wait.complete(Optional.of(page));
+                  } else {
+                    wait.completeExceptionally(refusal);
+                  }
+                });
+  }
+
+  /** Like any page, it is refused to a caller who has been revoked meanwhile. */
+  private P heartbeatAt(FeedPosition after) {
+    requireServing(after);
+    try (var _ = ReadRights.toCommitted(caller, sources)) {
+      return pages.empty(after);
+    }
   }
 
   /** Passes over what was found, and returns a page if one is to be sent now. */

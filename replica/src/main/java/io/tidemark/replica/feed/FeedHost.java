@@ -14,9 +14,9 @@ public interface FeedHost extends Deadlines {
     START,
     /** Makes pages from the shared tail. */
     TAIL,
-    /** Reads this node's log. */
+    /** Reads this node's log, and what it has fetched of the archive's. */
     LOG,
-    /** Reads the archive, which may hang. The host sets a deadline. */
+    /** Reads the archive, which may hang. The host gives up once nothing moves. */
     ARCHIVE
   }
 
@@ -33,6 +33,9 @@ public interface FeedHost extends Deadlines {
 
   /** This node's log, continued backwards by the archive's. Only for {@link Lane#ARCHIVE}. */
   LogReader logWithArchive();
+
+  /** The same, but with only so much of the archive's log as is in this node's memory. */
+  LogReader logAtHand();
 
   long nanoTime();
 

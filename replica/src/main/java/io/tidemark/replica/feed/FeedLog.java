@@ -15,7 +15,9 @@ import io.tidemark.replica.tail.Selection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a feed's next spans: in the shared tail, else in this node's log, else in the archive. */
@@ -25,7 +27,7 @@ final class FeedLog {
     TAIL,
     /** The feed has read the log or the archive for itself, and there may be more at once. */
     OWN_READ,
-    /** Nothing was read, as the pages that the caller has not taken fill its share. */
+    /** Nothing was read, as the caller has gone, or has not taken the pages that fill its share. */
     PAUSED
   }
 
@@ -36,6 +38,7 @@ final class FeedLog {
   private final CommittedTail tail;
   private final FeedHost host;
   private final boolean archiveOnly;
+  private volatile boolean closed;
 
   FeedLog(ReplicaService replica, CommittedTail tail, FeedHost host, boolean archiveOnly) {
     this.replica = replica;
@@ -68,8 +71,25 @@ final class FeedLog {
     }
   }
 
-  /** Finds what follows a place, and uses it on the thread that found it. This never waits. */
-  <T> CompletableFuture<T> read(FeedPosition after, Selection selection, Function<Found, T> use) {
+  /** Drops the read of the archive that is queued, if any. Any thread. */
+  void close() {
+    closed = true;
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /**
+   * Finds what follows a place, and uses it on the thread that found it. This never waits.
+   *
+   * @param onLongWait is handed the result to come, if that depends on the archive
+   */
+  <T> CompletableFuture<T> read(
+      FeedPosition after,
+      Selection selection,
+      Function<Found, T> use,
+      Consumer<CompletableFuture<?>> onLongWait) {
     TxId committed = replica.replicaStatus().committed();
     if (!host.hasRoom()) {
       return inMemory(new Found(Origin.PAUSED, List.of(), committed), use);
@@ -78,12 +98,40 @@ final class FeedLog {
     if (shared != null) {
       return inMemory(new Found(Origin.TAIL, shared, committed), use);
     }
-    return host.run(Lane.LOG, () -> fromDisk(after, selection).map(use))
-        .thenCompose(
-            local ->
-                local.isPresent()
-                    ? CompletableFuture.completedFuture(local.get())
-                    : host.run(Lane.ARCHIVE, () -> use.apply(fromArchive(after, selection))));
+    Supplier<CompletableFuture<T>> archived =
+        () -> {
+          CompletableFuture<T> result = readArchived(after, selection, use);
+          onLongWait.accept(result);
+          return result;
+        };
+    return archiveOnly || after.passedSeqno() < host.logAtHand().base().seqno()
+        ? archived.get()
+        : orElse(
+            () -> ownRead(after, status -> tail.replay(after, selection, status)), use, archived);
+  }
+
+  /**
+   * A chunk of the archive holds many spans. Its reader goes through them without queueing behind
+   * those who wait for other chunks, which would by then have pushed this one out of memory.
+   */
+  private <T> CompletableFuture<T> readArchived(
+      FeedPosition after, Selection selection, Function<Found, T> use) {
+    Supplier<CompletableFuture<T>> fetched =
+        () -> host.run(Lane.ARCHIVE, () -> use.apply(fromArchive(after, selection)));
+    return archiveOnly
+        ? fetched.get()
+        : orElse(
+            () ->
+                ownRead(after, status -> tail.readFrom(host.logAtHand(), after, selection, status)),
+            use,
+            fetched);
+  }
+
+  /** Makes a read that never waits for the archive, or the other if that lacks the place. */
+  private <T> CompletableFuture<T> orElse(
+      Supplier<Found> local, Function<Found, T> use, Supplier<CompletableFuture<T>> other) {
+    return host.run(Lane.LOG, () -> unlessTrimmed(local).map(use))
+        .thenCompose(used -> used.map(CompletableFuture::completedFuture).orElseGet(other));
   }
 
   private <T> CompletableFuture<T> inMemory(Found found, Function<Found, T> use) {
@@ -95,18 +143,18 @@ final class FeedLog {
     return host.hasRoom() ? found : new Found(Origin.PAUSED, List.of(), found.committed);
   }
 
-  /** Empty if the archive is needed. */
-  private Optional<Found> fromDisk(FeedPosition after, Selection selection) {
+  private static Optional<Found> unlessTrimmed(Supplier<Found> read) {
     try {
-      return archiveOnly
-          ? Optional.empty()
-          : Optional.of(ownRead(after, status -> tail.replay(after, selection, status)));
+      return Optional.of(read.get());
     } catch (TrimmedException _) {
       return Optional.empty();
     }
   }
 
   private Found fromArchive(FeedPosition after, Selection selection) {
+    if (closed) {
+      return new Found(Origin.PAUSED, List.of(), replica.replicaStatus().committed());
+    }
     LogReader withArchive = host.logWithArchive();
     try {
       return ownRead(after, status -> tail.readFrom(withArchive, after, selection, status));

@@ -38,6 +38,9 @@ interface FeedPages<P extends Message> {
   /** Ends the page, and begins the next. */
   P finish(FeedPosition through);
 
+  /** A page that only repeats a place. Any thread, also while another gathers a page. */
+  P empty(FeedPosition at);
+
   /** Whether an application's function has only passed on that this node cannot read just now. */
   static boolean isPassing(Throwable thrown) {
     return thrown instanceof EngineException

@@ -13,6 +13,9 @@ import java.util.List;
 record ArchiveReader(ArchivedLog log, ArchiveRetention retention, Reading reading) {
   /** None if the next entry is lacking, and {@code TOO_OLD} if the retention has deleted it. */
   List<LogEntry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
+    if (reading.fetchedOnly()) {
+      return log.readFetched(terms, seqno, maxBytes, reading.appendsOnly());
+    }
     List<LogEntry> entries = stored(terms, seqno, maxBytes);
     GivenUp.Edge edge = entries.isEmpty() ? retention.edgeFor(reading, terms).orElse(null) : null;
     if (edge == null || edge.last().seqno() <= seqno) {

@@ -29,6 +29,9 @@ final class ArchivedLog {
   private static final long CACHED_BYTES = 64 << 20;
   private static final int PREFETCHED = 6;
 
+  /** Counted unpacked, since a chunk of rows that compress well may unpack to gigabytes. */
+  private static final int SLICE_BYTES = 4 << 20;
+
   private record Place(Archive part, Archive.Span span) {
     boolean holds(long seqno) {
       return span.first() <= seqno && seqno <= span.last();
@@ -157,6 +160,22 @@ final class ArchivedLog {
                 Iterables.concat(holdersOf(terms, seqno + 1), appends()), terms, seqno, maxBytes));
   }
 
+  /** Like either, but none unless the chunk is in memory. It makes no request. */
+  List<LogEntry> readFetched(TermHistory terms, long seqno, int maxBytes, boolean isAppendsOnly)
+      throws IOException {
+    if (terms.isRestoreAt(seqno + 1) || layout == null) {
+      return List.of();
+    }
+    for (Archive part :
+        Iterables.concat(holdersOf(terms, seqno + 1), isAppendsOnly ? appends() : List.of())) {
+      LogChunk chunk = cachedPlace(part, seqno + 1).map(chunks::getIfPresent).orElse(null);
+      if (chunk != null && agreeAt(seqno + 1, terms, chunk.terms())) {
+        return unpack(chunk.entries(), terms, seqno, maxBytes);
+      }
+    }
+    return List.of();
+  }
+
   private List<LogEntry> readFirst(
       Iterable<Archive> parts, TermHistory terms, long seqno, int maxBytes) throws IOException {
     DamagedObjectException damage = null;
@@ -206,7 +225,8 @@ final class ArchivedLog {
 
     /**
      * Like {@link ArchivedLog#read}, but it fetches little more than the entries through a sequence
-     * number. None if that cannot be done, though the whole chunk may yet be read.
+     * number, and may end before that. None if that cannot be done, though the whole chunk may yet
+     * be read.
      */
     List<LogEntry> between(long seqno, long through) throws IOException {
       Outlined known = last;
@@ -244,7 +264,7 @@ final class ArchivedLog {
             near.stream().filter(entry -> entry.firstSeqno() <= through).toList(),
             terms,
             seqno,
-            Integer.MAX_VALUE);
+            SLICE_BYTES);
       } catch (IOException _) {
         // Reading the whole chunk tries again, finds any spare, and reports the damage.
         return List.of();

@@ -36,4 +36,25 @@ class WholeLogTest {
 
     assertThat(log.read(0, 1).getFirst().lastId()).isEqualTo(cluster.committed.position());
   }
+
+  @Test
+  void aReaderThatMustNotWaitGetsAChunkOnceAnotherHasFetchedIt(@TempDir Path scratch)
+      throws IOException {
+    var random = new Random(1);
+    var store = new FaultyStore(random);
+    var archive = new Archive(store, ArchiveKey.generate(), "c", 0);
+    var cluster =
+        new ArchivedCluster(archive, new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
+    cluster.commit();
+    cluster.settle();
+    var shared = new ArchivedLog(archive, _ -> {});
+    var atHand = new ArchiveReader(shared, cluster.retention(), Reading.WHOLE.ofFetched());
+    assertThat(atHand.read(cluster.terms(), 0, 1)).isEmpty();
+
+    var _ = shared.read(cluster.terms(), 0, 1);
+    store.objects.clear();
+
+    assertThat(atHand.read(cluster.terms(), 0, 1).getFirst().lastId())
+        .isEqualTo(cluster.committed.position());
+  }
 }

@@ -68,6 +68,11 @@ final class FeedLine implements FeedHost {
   }
 
   @Override
+  public LogReader logAtHand() {
+    return node.storage().reader();
+  }
+
+  @Override
   public long nanoTime() {
     return node.machine().clock();
   }

@@ -4,16 +4,22 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.reflect.Reflection;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.replica.feed.Feed;
+import io.tidemark.replica.feed.FeedHost;
 import io.tidemark.store.txn.Request;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,12 +70,66 @@ class FeedsTest {
 
   @ParameterizedTest
   @CsvSource({"ADMIN, false", "OPERATOR, true", "AUDITOR, true", "MEMBER, true"})
-  void andOthersNoneOfIt(Role role, boolean ownsTheMachine) {
+  void aSurvivorThatIsRestartedGivesOthersNoneOfTheLog(Role role, boolean ownsTheMachine) {
     var _ = commitAndRestartAlone();
 
     var feed = feedOnTheSurvivor(role, ownsTheMachine);
 
     assertThat(readUntilRefused(feed)).isEqualTo(TxId.ZERO);
+  }
+
+  @Test
+  void aFeedThatWaitsForTheArchiveRepeatsItsPlaceAndThenGoesOn() {
+    List<Runnable> queued = new ArrayList<>();
+    Feed<FeedPage> feed = feedOfTheArchive(queued, new AtomicInteger());
+
+    for (int beats = 0; beats < 10; beats++) {
+      assertThat(nextPlaceOf(feed)).isEqualTo(TxId.ZERO);
+    }
+    assertThat(queued).hasSize(1);
+    cluster.leaders().getLast().now(queued.getFirst());
+
+    assertThat(nextPlaceOf(feed)).isGreaterThan(TxId.ZERO);
+  }
+
+  @Test
+  void aQueuedReadOfTheArchiveIsDroppedOnceItsReaderHasGone() {
+    List<Runnable> queued = new ArrayList<>();
+    var archiveReads = new AtomicInteger();
+    Feed<FeedPage> feed = feedOfTheArchive(queued, archiveReads);
+    var page = feed.next();
+    assertThat(world.runUntil(() -> !queued.isEmpty(), ofSeconds(3))).isTrue();
+
+    feed.close();
+    queued.getFirst().run();
+
+    assertThat(page).isCompleted();
+    assertThat(archiveReads).hasValue(0);
+  }
+
+  private TxId nextPlaceOf(Feed<FeedPage> feed) {
+    var page = feed.next();
+    assertThat(world.runUntil(page::isDone, ofSeconds(3))).as("a page within 3 s").isTrue();
+    return Wire.txId(page.join().orElseThrow().getThrough());
+  }
+
+  /** Its reads of the archive go to a list, from which the test runs them. */
+  private Feed<FeedPage> feedOfTheArchive(List<Runnable> queued, AtomicInteger archiveReads) {
+    Node leader = cluster.leaders().getLast();
+    world.run(ofSeconds(1));
+    var line = new FeedLine(cluster, leader, readers.certificateOf(Readers.MEMBERS.getFirst()));
+    FeedHost host =
+        Reflection.newProxy(
+            FeedHost.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("run") && arguments[0] == FeedHost.Lane.ARCHIVE) {
+                return CompletableFuture.supplyAsync((Supplier<?>) arguments[1], queued::add);
+              }
+              archiveReads.addAndGet(method.getName().equals("logWithArchive") ? 1 : 0);
+              return method.getName().equals("hasRoom") ? true : method.invoke(line, arguments);
+            });
+    var request = FeedRequest.newBuilder().setAfter(Wire.version(TxId.ZERO)).setFromArchive(true);
+    return readers.choresOf(leader).feeds().changes(request.build(), host);
   }
 
   private TxId commitAndRestartAlone() {

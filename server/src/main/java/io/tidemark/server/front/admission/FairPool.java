@@ -26,6 +26,7 @@ public final class FairPool implements AutoCloseable {
   private final long maxWaitNanos;
   private final Workers workers;
   private int running;
+  private long begun;
 
   /** Whether a thread is on its way to the queue. It wakes the next if it leaves anything there. */
   private boolean waking;
@@ -88,6 +89,13 @@ public final class FairPool implements AutoCloseable {
 
     private Lane() {}
 
+    /** How many items of any lane the pool has begun. */
+    public long begunInPool() {
+      synchronized (FairPool.this) {
+        return begun;
+      }
+    }
+
     /** Queues the item, unless this lane is already too far behind. */
     public boolean offer(Runnable item, long nowNanos) {
       synchronized (FairPool.this) {
@@ -129,6 +137,7 @@ public final class FairPool implements AutoCloseable {
     if (next != null) {
       next.lane.queued--;
       next.lane.running++;
+      begun++;
       running++;
     }
     return next;

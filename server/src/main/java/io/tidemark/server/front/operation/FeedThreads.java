@@ -16,7 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Gives one caller's {@link Feed} its identity's lanes, the clock and the archive. */
-record FeedThreads(Caller caller, Consumer<Caller> check, LogReader logWithArchive)
+record FeedThreads(
+    Caller caller, Consumer<Caller> check, LogReader logWithArchive, LogReader logAtHand)
     implements FeedHost {
   private static final Logger LOG = LoggerFactory.getLogger(FeedThreads.class);
 
@@ -41,8 +42,7 @@ record FeedThreads(Caller caller, Consumer<Caller> check, LogReader logWithArchi
       case START -> Tasks.run(Tasks.now(), account.readers(), work);
       case TAIL -> Tasks.run(Tasks.now(), account.liveFeeds(), work);
       case LOG -> Tasks.run(Tasks.now(), account.auditors(), work);
-      case ARCHIVE ->
-          within(ArchiveNeeded.DEADLINE, Tasks.run(Tasks.now(), account.archiveReaders(), work));
+      case ARCHIVE -> Tasks.runUnlessStuck(account.archiveReaders(), ArchiveNeeded.DEADLINE, work);
     };
   }
 

@@ -213,10 +213,12 @@ public final class Operations {
   }
 
   private FeedThreads feedThreads(Caller caller, Reading reading) {
+    Supplier<TermHistory> terms = () -> sources.replica().replicaStatus().terms();
     return new FeedThreads(
         caller,
         this::check,
-        sources.archive().log(() -> sources.replica().replicaStatus().terms(), reading));
+        sources.archive().log(terms, reading),
+        sources.archive().log(terms, reading.ofFetched()));
   }
 
   public Source<BackupChunk> backup(Caller caller, BackupRequest request) {

@@ -56,6 +56,49 @@ final class Tasks {
                     : runAfterWaiting(after(pause), lane, mustWait, task, longer));
   }
 
+  /**
+   * Like {@link #run}, but it times out once the task has run for this long, or has been queued for
+   * this long in a pool that has begun no other. So a long queue that moves fails nobody.
+   */
+  static <T> CompletableFuture<T> runUnlessStuck(
+      FairPool.Lane lane, Duration patience, Supplier<T> task) {
+    var begun = new CompletableFuture<Boolean>();
+    CompletableFuture<T> result =
+        run(
+            now(),
+            lane,
+            () -> {
+              begun.complete(true);
+              return task.get();
+            });
+    var _ =
+        begun.thenRun(
+            () -> {
+              var _ = within(patience, result);
+            });
+    failIfPoolStands(lane, patience, begun, result);
+    return result;
+  }
+
+  private static void failIfPoolStands(
+      FairPool.Lane lane,
+      Duration patience,
+      CompletableFuture<?> begun,
+      CompletableFuture<?> result) {
+    long before = lane.begunInPool();
+    // The timer is cancelled when the task begins, so that it does not keep the result in memory.
+    var _ =
+        within(patience, begun.copy())
+            .whenComplete(
+                (_, timeout) -> {
+                  if (timeout != null && lane.begunInPool() == before) {
+                    result.completeExceptionally(timeout);
+                  } else if (timeout != null && !result.isDone()) {
+                    failIfPoolStands(lane, patience, begun, result);
+                  }
+                });
+  }
+
   static CompletableFuture<?> now() {
     return CompletableFuture.completedFuture(true);
   }
