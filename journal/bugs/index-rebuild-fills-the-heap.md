@@ -10,6 +10,6 @@ Kind: availability. State: fixed.
 
 **Fix.** A full run is written out after any transaction, and a step ends after 32 MiB of rows. A run is also full at 24 MiB of keys, since an indexer chooses their length.
 
-That alone did not make the tester's script hold, which has 12 million accounts and a heap of 320 MB. There the emptied node replays the whole log at full speed, and still died, in the window or the drain. A heap dump had 246 MB alive: 61 in the index's two runs, 52 in the record's open files, 34 in the window and 29 in committed batches. Each was bounded, but by a figure that was chosen for 3 GiB. The runs and the queues of committed batches now also keep to a share of the heap.
+That alone did not make the tester's script hold, which has 12 million accounts and a heap of 320 MB. There the emptied node replays the whole log at full speed, and still died, in the window or the drain. A heap dump had 246 MB alive: 61 in the index's two runs, 52 in the record's open files, 34 in the window and 29 in committed batches. Each was bounded, but by a figure that was chosen for 3 GiB. The runs and the queues of committed batches now also keep to a share of the heap. The node then died half way, with 238 MB alive, 86 of them in the window and its batches. So under 448 MB the window takes a tenth of the heap, and no longer a fifth.
 
 **Test.** `IndexRebuildTest`, all of whose cases failed before. [Bounds in bytes](../bounds-in-bytes.md) has the search for others of the kind.

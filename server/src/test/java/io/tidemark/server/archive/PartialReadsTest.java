@@ -78,4 +78,19 @@ class PartialReadsTest {
     store.names("/announced/").forEach(store::damage);
     assertThat(slices.between(0, 1)).isEmpty();
   }
+
+  @Test
+  void aSliceOfFewLargeTransactionsEndsAfterSoManyBytes() throws IOException {
+    var cluster =
+        new ArchivedCluster(archive, new MemoryEngine(), LogPosition.ORIGIN, null, random, scratch);
+    cluster.appendedBytes = 100_000;
+    while (cluster.committed.position().seqno() < 70) {
+      cluster.commit();
+    }
+    cluster.settle();
+
+    var slice = new ArchivedLog(archive, _ -> {}).slices(cluster.terms()).between(0, 70);
+
+    assertThat(slice.getLast().lastSeqno()).isBetween(40L, 50L);
+  }
 }
