@@ -5,8 +5,10 @@ import com.sun.management.ThreadMXBean;
 import io.tidemark.store.os.Brake;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
@@ -26,6 +28,10 @@ public final class OtherThreads implements AutoCloseable {
 
   /** Asking for its count costs a thread as much as this many short loops. */
   private static final int LONGEST_STRIDE = 64;
+
+  /** The threads without runs on which a jar's code has run. It outlives a node's reopening. */
+  private static final Set<Thread> VISITED =
+      Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
   private final long threatBytes;
   private final long betweenLooksBytes;
@@ -106,12 +112,16 @@ public final class OtherThreads implements AutoCloseable {
   }
 
   /**
-   * Whether the node can do without what has failed. It goes by the thread, since many exceptions
-   * have no stack trace. The node makes no fork-join pool, and shares only the common one.
+   * Whether the node can do without what has failed. Ask on that thread. It goes by the thread,
+   * since many exceptions have no stack trace. One with neither the node's mark nor a sign of a jar
+   * counts as the node's, so that none is missed. The node makes no fork-join pool, and shares only
+   * the common one.
    */
   public static boolean hasFailedInAJar(Thread thread, Throwable failure) {
     if (!(thread instanceof ForkJoinWorkerThread worker)) {
-      return mayServeAJar(thread);
+      return !NodeThreads.isCurrentMarked()
+          && !Brake.hasRuns(thread)
+          && (mayServeAJar(thread) || VISITED.contains(thread));
     }
     return !worker.getPool().equals(ForkJoinPool.commonPool())
         || hasFrameOf(ApplicationLoader.NAME, failure)
@@ -151,6 +161,10 @@ public final class OtherThreads implements AutoCloseable {
     private long owedBytes;
     private int stride = 1;
     private int stepsLeft;
+
+    Account() {
+      VISITED.add(Thread.currentThread());
+    }
 
     void step() {
       if (stepsLeft > 0) {

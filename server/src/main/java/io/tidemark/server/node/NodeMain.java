@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import io.tidemark.server.app.NodeThreads;
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.thread.Priorities;
 import io.tidemark.store.engine.rocks.db.NodeListener;
@@ -18,6 +19,7 @@ public final class NodeMain {
 
   /** Begins to load in the background what a node needs. Only the first call does anything. */
   public static void loadLibraries() {
+    NodeThreads.markCurrent();
     Startup.loadLibraries();
   }
 

@@ -366,12 +366,13 @@ class ApplicationLoaderTest {
     return ended;
   }
 
-  private ApplicationLoader load(Path folder, String name, String source) throws Exception {
+  static ApplicationLoader load(Path folder, String name, String source) throws Exception {
     Path file = Files.writeString(folder.resolve(name + ".java"), source);
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, file.toString()))
         .isZero();
     runTool(folder, "jar cf own.jar .");
-    return new ApplicationLoader(List.of(folder.resolve("own.jar")), getClass().getClassLoader());
+    return new ApplicationLoader(
+        List.of(folder.resolve("own.jar")), ApplicationLoaderTest.class.getClassLoader());
   }
 
   private static void runTool(Path folder, String command) throws Exception {

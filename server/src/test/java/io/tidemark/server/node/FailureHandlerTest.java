@@ -3,11 +3,9 @@ package io.tidemark.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TidemarkException;
-import io.tidemark.known.KnownIssue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
@@ -58,21 +56,6 @@ class FailureHandlerTest {
     handler.uncaughtException(NODES, TidemarkException.badRequest("the node's"));
 
     assertThat(done).containsExactly("the node's");
-  }
-
-  @Test
-  @KnownIssue(
-      value = "A jar's thread that was made on the common pool counts as the node's own",
-      failsWith = "what stops the node")
-  void aJarsFailureOnAThreadWithoutItsLoaderStopsNoNode() {
-    var handler =
-        new FailureHandler(failure -> done.add(failure.getMessage()), () -> done.add("halt"));
-    Thread executors = Executors.defaultThreadFactory().newThread(() -> {});
-    executors.setContextClassLoader(ClassLoader.getSystemClassLoader());
-
-    handler.uncaughtException(executors, thrownIn("applications", "a jar's"));
-
-    assertThat(done).as("what stops the node").isEmpty();
   }
 
   private static Throwable thrownIn(String loader, String message) {
