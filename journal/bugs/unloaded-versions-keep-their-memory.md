@@ -1,6 +1,6 @@
 # Versions that were unloaded kept their memory, until a deployment stopped the node
 
-Kind: crash. State: partly fixed. It came with keeping jars in memory, and no release had it.
+Kind: crash. State: fixed. It came with keeping jars in memory.
 
 **Found by** an independent tester (a model), on real nodes.
 
@@ -17,6 +17,8 @@ Kind: crash. State: partly fixed. It came with keeping jars in memory, and no re
 **What that missed.** A second tester showed on real nodes that a static `ThreadLocal` or executor of the application holds its loader too. Each query at an unloaded version then added a copy, and about 140 used the memory up.
 The library now takes such a loader up again through a weak reference, so a member's queries add nothing. `JarLibraryTest.aVersionThatIsStillHeldIsNotLoadedASecondTime` was an expected failure before that.
 
-**Open.** Each deployment of such an application still keeps its jars until a restart (`JarLibraryTest.soDoesOneThatHasAThreadLocal`, which is expected to fail). An unloaded version could give its buffers back. That was not tried, for lack of time.
+**The third fix.** In 0.4.0 each deployment of such an application still kept its jars until a restart. Now the loader of an unloaded version holds them only weakly, and reads them from the disk again, with their checksums, if its code still runs or it is taken up again.
+So nobody has to know when its last run ends. The test is `JarLibraryTest.aVersionThatAThreadLocalKeepsGivesItsJarsBackAndCanStillRun`. It replaces one that wanted the loader itself collected, which Java cannot do.
+The version's classes and static fields still stay, and so does a jar of which it keeps a resource's URL.
 
 **Cost.** After an unloading, Jackson examines each class again at its next use. The codecs of ordinary records are not in those caches. A version that is taken up again keeps its static fields, and a class of it whose initialiser failed stays unusable.

@@ -3,6 +3,8 @@ package io.tidemark.server.app;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
@@ -18,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class ApplicationLoader extends URLClassLoader {
   static final String NAME = "applications";
 
-  private final List<JarInMemory> jars = new ArrayList<>();
+  private final List<Path> files;
+  private volatile Reference<List<JarInMemory>> lastRead = new WeakReference<>(null);
+
+  /** Null once the version is unloaded. */
+  private volatile @Nullable List<JarInMemory> held;
 
   static {
     registerAsParallelCapable();
@@ -26,15 +32,48 @@ final class ApplicationLoader extends URLClassLoader {
 
   ApplicationLoader(List<Path> files, ClassLoader release) throws IOException {
     super(NAME, new URL[0], release);
-    for (Path file : files) {
-      jars.add(new JarInMemory(file));
-      addURL(jars.getLast().url());
+    this.files = files;
+    holdJars();
+    jars().forEach(jar -> addURL(jar.url()));
+  }
+
+  /** From now on, no class or resource needs the disk. */
+  void holdJars() throws IOException {
+    held = readJars();
+  }
+
+  /**
+   * Lets the jars' memory go, since an application's threads or thread-locals can keep its loader
+   * for good. Code that still runs has them read again.
+   */
+  void releaseJars() {
+    held = null;
+  }
+
+  List<JarInMemory> jars() {
+    List<JarInMemory> jars = held;
+    try {
+      return jars != null ? jars : readJars();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e); // Java would never look for a missing class again.
     }
+  }
+
+  private List<JarInMemory> readJars() throws IOException {
+    List<JarInMemory> jars = lastRead.get();
+    if (jars == null) {
+      jars = new ArrayList<>();
+      for (Path file : files) {
+        jars.add(new JarInMemory(file));
+      }
+      lastRead = new WeakReference<>(jars);
+    }
+    return jars;
   }
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    for (JarInMemory jar : jars) {
+    for (JarInMemory jar : jars()) {
       JarInMemory.Entry entry = jar.entry(name.replace('.', '/') + ".class");
       if (entry != null) {
         try {
@@ -79,7 +118,7 @@ final class ApplicationLoader extends URLClassLoader {
   }
 
   private Stream<JarInMemory> holdersOf(String name) {
-    return jars.stream().filter(jar -> jar.entry(name) != null);
+    return jars().stream().filter(jar -> jar.entry(name) != null);
   }
 
   /**

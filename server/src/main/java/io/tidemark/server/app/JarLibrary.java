@@ -35,6 +35,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.ServiceLoader;
 import java.util.Set;
@@ -253,9 +254,14 @@ public final class JarLibrary implements Library {
 
   /** The mapper remembers each class that it has bound, and with it that class's jars. */
   private void unload(BiPredicate<String, List<GuardedApplication>> isUnwanted) {
-    if (loaded.entrySet().removeIf(each -> isUnwanted.test(each.getKey(), each.getValue()))) {
-      Json.MAPPER.clearCaches();
-    }
+    loaded.forEach(
+        (version, code) -> {
+          if (isUnwanted.test(version, code)) {
+            Optional.ofNullable(uncollected.get(version)).ifPresent(ApplicationLoader::releaseJars);
+            loaded.remove(version);
+            Json.MAPPER.clearCaches();
+          }
+        });
   }
 
   private void makeRoomFor(String version) {
@@ -414,18 +420,19 @@ public final class JarLibrary implements Library {
         held != null
             ? held
             : new ApplicationLoader(jars.stream().map(this::jar).toList(), builtIn.release());
-    List<GuardedApplication> applications =
-        loadings
-            .computeIfAbsent(
-                version,
-                _ ->
-                    new Guard(
-                        "application " + String.join(", ", providers) + ": the declaration",
-                        LOADING_LIMIT,
-                        System::nanoTime))
-            .call(loader, _ -> instantiate(providers, loader));
-    uncollected.put(version, loader);
-    return applications;
+    loader.holdJars();
+    String task = "application " + String.join(", ", providers) + ": the declaration";
+    try {
+      List<GuardedApplication> applications =
+          loadings
+              .computeIfAbsent(version, _ -> new Guard(task, LOADING_LIMIT, System::nanoTime))
+              .call(loader, _ -> instantiate(providers, loader));
+      uncollected.put(version, loader);
+      return applications;
+    } catch (RuntimeException e) {
+      loader.releaseJars();
+      throw e;
+    }
   }
 
   private List<GuardedApplication> instantiate(List<String> providers, ClassLoader loader) {

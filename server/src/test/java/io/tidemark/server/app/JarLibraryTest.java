@@ -17,7 +17,6 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.StoredVersion;
 import io.tidemark.store.data.Space;
@@ -354,44 +353,49 @@ class JarLibraryTest {
 
   @Test
   void aVersionWhoseRecordsWereBoundGivesItsMemoryBack() throws Exception {
-    assertFirstOfThreeVersionsIsCollected("public record Sale(int n) {}");
+    JarLibrary running = start();
+
+    assertCollected(firstOfThreeVersions(running, "public record Sale(int n) {}"));
+    assertThat(running.additions()).isEqualTo(3);
   }
 
   @Test
-  @KnownIssue(
-      value = "A version whose thread-local holds one of its objects keeps its jars in memory",
-      failsWith = "the first version's loader")
-  void soDoesOneThatHasAThreadLocal() throws Exception {
-    assertFirstOfThreeVersionsIsCollected(
+  void aVersionThatAThreadLocalKeepsGivesItsJarsBackAndCanStillRun() throws Exception {
+    String sale =
         """
         public record Sale(int n) {
           static final ThreadLocal<Object> SCRATCH = ThreadLocal.withInitial(() -> new Sale[1]);
           public Sale { SCRATCH.get(); }
         }
-        """);
+        """;
+    JarLibrary running = start();
+    var loader = (ApplicationLoader) firstOfThreeVersions(running, sale).get();
+
+    assertCollected(new WeakReference<>(loader.jars().getFirst()));
+    assertThat(loader.getResourceAsStream("Sale.class")).isNotEmpty();
+    assertThat(running.additions()).isEqualTo(3);
   }
 
-  private void assertFirstOfThreeVersionsIsCollected(String saleSource) throws Exception {
+  private static void assertCollected(WeakReference<?> reference) {
+    for (int collections = 0; collections < 20 && !reference.refersTo(null); collections++) {
+      System.gc();
+    }
+    assertThat(reference.get()).as("what is left of the first version").isNull();
+  }
+
+  private WeakReference<ClassLoader> firstOfThreeVersions(JarLibrary running, String saleSource)
+      throws Exception {
     Path source = Files.writeString(folder.resolve("Sale.java"), saleSource);
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, source.toString()))
         .isZero();
     byte[] sale = Files.readAllBytes(folder.resolve("Sale.class"));
-    JarLibrary running = start();
     List<WeakReference<ClassLoader>> loaders = new ArrayList<>();
     for (int build = 0; build < 3; build++) {
       byte[] services = (Shop.class.getName() + " # " + build).getBytes(UTF_8);
       Path jar = jar("shop.jar", Map.of(Jar.SERVICES, services, "Sale.class", sale));
       loaders.add(loadAndBindASale(running, Bytes.wrap(Files.readAllBytes(jar))));
     }
-
-    for (int collections = 0;
-        collections < 20 && !loaders.getFirst().refersTo(null);
-        collections++) {
-      System.gc();
-    }
-
-    assertThat(loaders.getFirst().get()).as("the first version's loader").isNull();
-    assertThat(running.additions()).isEqualTo(3);
+    return loaders.getFirst();
   }
 
   private static WeakReference<ClassLoader> loadAndBindASale(JarLibrary library, Bytes jar)
