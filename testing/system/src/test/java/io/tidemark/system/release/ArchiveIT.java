@@ -66,6 +66,14 @@ class ArchiveIT {
   }
 
   @Test
+  void noOptionTurnsOffTheCollectionsThatANodeAsksFor() throws IOException {
+    String options = "TIDEMARK_JAVA_OPTIONS='-XX:+DisableExplicitGC -XX:+PrintFlagsFinal' ";
+
+    assertThat(shell.ok(BARE + options + "tidemark version"))
+        .containsPattern("DisableExplicitGC += false");
+  }
+
+  @Test
   void itHoldsTheManualAndNoTestTools() {
     Path home = folder.resolve("opt dir");
     assertThat(home.resolve("docs/operations.md")).isNotEmptyFile();
