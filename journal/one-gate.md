@@ -44,6 +44,14 @@ An independent tester (a model) and the model test of chains found three gaps, a
 - "A take-over that some archive records" was too wide. A rehearsal with an archive of its own records one there, and that excused production's commits. Now a record excuses only the commits of its own place, unless an operator ordered it.
 - If the archive had moved to a place that was then lost, the old place could not be taken over at all. A move and a successor are now followed by one rule.
 
+The tester then found three more, of which two came from letting a rehearsal have an archive of its own.
+
+- A folder that was made from a rehearsal's folder led to that archive, which knows nothing of production. A take-over of production's backup then dropped 20 payments unasked. It now needs the right folder, or `--old-archive-lost`.
+- A revocation that was only practised became real when the take-over used the rehearsal's place. Such a place is refused.
+- A restore that was run again from the same folder, with its own archive unmounted, dropped what its first run had committed. The parent's place shows that this incarnation left it, so the own place must be in reach.
+
+A rehearsal that writes to no archive at all would be the simpler rule. It needs a node that starts without its archive, and archives of 0.4.0's rehearsals would remain.
+
 ## Saying the ID before the load
 
 A restore to a time used to find its cut during the replay. To print it first, `TimeCut.find` searches the log by halves, about 30 chunks for a billion transactions.

@@ -97,6 +97,37 @@ class TakeOverPlacesTest {
   }
 
   @Test
+  void aRestoreThatIsRunAgainMustReachTheArchiveOfItsFirstRun(@TempDir Path temp)
+      throws IOException {
+    begin(temp, "A");
+    Path file = takeOver(temp, "first", "A", "B");
+    Files.move(temp.resolve("B"), temp.resolve("unmounted"));
+
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                restore(file, new Restorer.Order(place(temp, "A"), true, true, false, null, false)))
+        .withMessageContaining("restored into before");
+  }
+
+  @Test
+  void aRehearsalsArchiveIsNeitherTakenOverNorAskedInPlaceOfProductions(@TempDir Path temp)
+      throws IOException {
+    begin(temp, "A");
+    Path trial = folderFrom(temp, "old", "trial", "R");
+    restore(trial, new Restorer.Order(place(temp, "A"), false, false, false, null, false));
+
+    assertThatIOException()
+        .isThrownBy(() -> takeOver(temp, "real", "A", "R"))
+        .withMessageContaining("archive of a rehearsal");
+    Path ofTrial = folderFrom(temp, "trial", "astray", "R");
+    assertThatIOException()
+        .isThrownBy(
+            () -> restore(ofTrial, new Restorer.Order(null, true, true, false, null, false)))
+        .withMessageContaining("never took over");
+  }
+
+  @Test
   void aMirrorThatWasRestoredFromCanBeTakenOverLater(@TempDir Path temp) throws IOException {
     begin(temp, "A", "M");
     takeOver(temp, "first", "M", "A");
@@ -129,14 +160,24 @@ class TakeOverPlacesTest {
   private static Path takeOver(
       Path temp, String folder, String source, String own, boolean isOldArchiveLost)
       throws IOException {
+    Path file = folderFrom(temp, "old", folder, own);
+    restore(
+        file, new Restorer.Order(place(temp, source), true, true, isOldArchiveLost, null, false));
+    return file;
+  }
+
+  private static Path folderFrom(Path temp, String parent, String folder, String own)
+      throws IOException {
     var init = new InitCommand();
     init.folder = temp.resolve(folder);
-    init.from = temp.resolve("old");
+    init.from = temp.resolve(parent);
     init.archive = place(temp, own);
     init.call();
-    Path file = temp.resolve(folder).resolve("a-1/node.toml");
+    return temp.resolve(folder).resolve("a-1/node.toml");
+  }
+
+  private static void restore(Path file, Restorer.Order order) throws IOException {
     NodeConfig config = ConfigFile.read(file);
-    var order = new Restorer.Order(place(temp, source), true, true, isOldArchiveLost, null, false);
     var restorer = Restorer.of(order, file, config, _ -> {});
     restorer.survey(Signers.UNKNOWN);
     TermHistory terms = TermHistory.EMPTY.with(1, 1);
@@ -144,7 +185,6 @@ class TakeOverPlacesTest {
     restorer.settle(
         new Restoration.Point(new TxId(1, 1), terms, 0),
         new LogPosition(mark, 0, terms.afterGap(TermHistory.Gap.RESTORE, mark.term(), 2)));
-    return file;
   }
 
   private static Succession successionAt(Path temp, String name, Path configFile)

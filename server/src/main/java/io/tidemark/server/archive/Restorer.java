@@ -79,6 +79,12 @@ public final class Restorer implements Restoration.Fate {
   /** Empty unless the parent's archive is out of reach. */
   private String parentsFault = "";
 
+  /** Whether the own place has been read, and has anything of this cluster. */
+  private boolean isOwnInUse;
+
+  /** Whether the old cluster's folder led to what may be a rehearsal's archive. */
+  private boolean mayParentBeARehearsal;
+
   private List<String> announced = List.of();
   private String outcome = "";
 
@@ -144,6 +150,9 @@ public final class Restorer implements Restoration.Fate {
     Hindsight known = Hindsight.NONE;
     for (URI place : reached) {
       boolean isTaken = order.takesOver && (parents.contains(place) || place.equals(heir.url()));
+      if (order.takesOver) {
+        requireSoundWitness(heir, place);
+      }
       known = known.plus(heir.visit(place, archive -> read(archive, isTaken, signers)));
     }
     return known;
@@ -176,6 +185,7 @@ public final class Restorer implements Restoration.Fate {
   private void findOwn(Heir heir) throws IOException {
     try {
       var _ = heir.visit(heir.url(), Archive::revocations);
+      isOwnInUse = !heir.visit(heir.url(), archive -> Succession.of(archive).isEmpty());
       reached.add(heir.url());
     } catch (IOException e) {
       if (order.source == null) {
@@ -210,6 +220,27 @@ public final class Restorer implements Restoration.Fate {
       var _ = evidenceIn(heir, place);
     }
     reached.add(place);
+  }
+
+  /** Refuses a place that would hide the real cluster's past, or add a rehearsal's to it. */
+  private void requireSoundWitness(Heir heir, URI place) throws IOException {
+    if (heir.visit(place, archive -> Succession.of(archive).hasLeft())
+        && !isOwnInUse
+        && !order.isOldArchiveLost) {
+      throw new IOException(
+          ("this folder has been restored into before, and that cluster may have run. Its archive %s"
+                  + " is empty or cannot be read. Bring it back, or give --old-archive-lost")
+              .formatted(heir.url()));
+    }
+    if (heir.visit(place, archive -> Succession.of(archive).mayBeARehearsals())) {
+      if (place.equals(heir.url()) && !parents.contains(place)) {
+        throw new IOException(
+            ("%s holds the archive of a rehearsal, whose revocations would become real. Give"
+                    + " 'tidemark init' an empty place")
+                .formatted(place));
+      }
+      mayParentBeARehearsal |= parents.contains(place);
+    }
   }
 
   private Hindsight read(Archive archive, boolean isTaken, Signers signers) throws IOException {
@@ -308,6 +339,14 @@ public final class Restorer implements Restoration.Fate {
   public void judge(Point point) throws IOException {
     if (order.takesOver && point.terms().isRehearsal()) {
       throw new IOException("that is the state of a rehearsal, which never becomes real");
+    }
+    if (mayParentBeARehearsal
+        && !order.isOldArchiveLost
+        && point.terms().incarnation().term() < folder.parent.incarnation()) {
+      throw new IOException(
+          "this folder was made from that of a cluster which never took over, such as a rehearsal, so"
+              + " it cannot find the archive of the cluster that is restored. Run 'tidemark init"
+              + " --from' that cluster's folder, or give --old-archive-lost");
     }
     RestoreGate gate = RestoreGate.judge(point, evidence());
     List<String> findings = gate.findings(point.id());

@@ -180,6 +180,18 @@ public final class Succession {
                 archive.incarnation(), Kind.DECLARED, Long.toString(firstTerm)));
   }
 
+  /**
+   * Whether a restored cluster began this place, and nobody has declared it real. It may be a
+   * rehearsal's archive, which knows nothing of the cluster that it was restored from.
+   */
+  boolean mayBeARehearsals() throws IOException {
+    long owner = lastOtherOwner();
+    return owner > 0
+        && identity.first(Kind.DECLARED, owner).isEmpty()
+        && identity.records().stream().allMatch(record -> record.incarnation() >= owner)
+        && writers().headSet(owner).isEmpty();
+  }
+
   /** The last incarnation but the archive's own that has taken it over, or else 0. */
   long lastOtherOwner() {
     return chain.stream()
