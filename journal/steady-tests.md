@@ -129,6 +129,11 @@ The other time no compaction wrote a file of values within two minutes, and the 
 `ReadsTest.aPinIsRenewedThoughTheClientIsFull` failed once, at a load of 200. It expected the next request to be the pin's renewal, which is due after 5 s, and got another within 2 s.
 By reading, that was the unanswered write, which the client rightly sends again when a node seems silent. The test now passes over writes, and prints any other request.
 
+## An archive that came back by itself
+
+`ArchiveRepairIT` moved the archive's folder away, and once found it there again. By reading, a write had seen the folder, and then made all missing folders of its object, the archive's own included.
+On a mount point that would have begun a false archive. A write now makes one level at a time, and never that one. No test provokes the race.
+
 ## A status during a hand-over
 
 `SetBackClusterIT` failed once at its last `status`, on an overloaded machine. The write was back, and the output showed a leader of the next term that was waiting for its first commit, about ten seconds after the holder's election.

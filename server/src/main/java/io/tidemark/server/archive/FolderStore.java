@@ -9,6 +9,7 @@ import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Objects as files. Only the file system's own word that a path is not there counts as absence. */
 final class FolderStore implements ObjectStore {
@@ -42,7 +44,7 @@ final class FolderStore implements ObjectStore {
 
   @Override
   public void create() throws IOException {
-    makeFolder(landmark);
+    makeFolder(landmark, null);
   }
 
   @Override
@@ -50,7 +52,7 @@ final class FolderStore implements ObjectStore {
     requireLandmark();
     Path file = root.resolve(name);
     Path folder = requireNonNull(file.getParent());
-    makeFolder(folder);
+    makeFolder(folder, landmark);
     Path draft = folder.resolve(DRAFT_PREFIX + UUID.randomUUID());
     try {
       writeDurably(draft, content);
@@ -158,11 +160,20 @@ final class FolderStore implements ObjectStore {
     }
   }
 
-  private static void makeFolder(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
+  /** Never makes {@code below}, which may have gone with its mount since it was last seen. */
+  private void makeFolder(Path folder, @Nullable Path below) throws IOException {
+    if (folder.equals(below)) {
+      requireLandmark();
+    } else if (!Files.isDirectory(folder)) {
       Path parent = requireNonNull(folder.getParent());
-      makeFolder(parent);
-      Files.createDirectories(folder);
+      makeFolder(parent, below);
+      try {
+        Files.createDirectory(folder);
+      } catch (FileAlreadyExistsException e) {
+        if (!Files.isDirectory(folder)) {
+          throw e;
+        }
+      }
       FileDisk.sync(parent);
     }
   }

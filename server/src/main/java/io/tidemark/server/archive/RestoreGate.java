@@ -22,13 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
   /**
-   * A recovery, or the take-over by a cluster that has run. Clients may have been told that what
-   * came after its cut is lost.
+   * A recovery or a take-over. If its cluster has run, clients may have been told that what came
+   * after its cut is lost.
    *
    * @param term the first term after it
    * @param cut the last ID that it kept, or null if the source does not know
+   * @param hasRun false if the source alone does not show that
    */
-  record Break(String source, String kind, long term, @Nullable TxId cut) {}
+  record Break(String source, String kind, long term, @Nullable TxId cut, boolean hasRun) {}
 
   /**
    * What one archive, or the folder, knows.
@@ -55,7 +56,7 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
         }
       }
       for (Epochs.Recovery recovery : epochs.recoveries()) {
-        breaks.add(new Break(source, "recovery", recovery.term(), recovery.cut()));
+        breaks.add(new Break(source, "recovery", recovery.term(), recovery.cut(), true));
       }
       Set<Long> takeOvers = new HashSet<>();
       Set<Long> declared = new HashSet<>();
@@ -63,10 +64,9 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
         takeOvers.add(each.firstTerm());
         if (identity.first(ArchiveIdentity.Kind.DECLARED, each.incarnation()).isPresent()) {
           declared.add(each.firstTerm());
-          if (identity.historyOf(each.incarnation()).isPresent()) {
-            breaks.add(new Break(source, "take-over", each.firstTerm(), each.restored()));
-          }
         }
+        boolean hasRun = identity.historyOf(each.incarnation()).isPresent();
+        breaks.add(new Break(source, "take-over", each.firstTerm(), each.restored(), hasRun));
       }
       return new Evidence(source, last, breaks, takeOvers, declared);
     }
@@ -78,7 +78,7 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
           Comparators.max(parent.committed(), seen == null ? TxId.ZERO : seen.reached()),
           parent.recoveryTerm() == 0
               ? List.of()
-              : List.of(new Break(source, "recovery", parent.recoveryTerm(), null)),
+              : List.of(new Break(source, "recovery", parent.recoveryTerm(), null, true)),
           Set.of(),
           Set.of());
     }
@@ -95,7 +95,11 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
                     drops(point, each.lastCommit, wasReal || each.takeOvers.contains(restoredIn)))
             .max(Comparator.comparing(Evidence::lastCommit))
             .orElse(null),
-        breaks.stream().filter(each -> gaveUp(each, point.id(), breaks)).findFirst().orElse(null));
+        breaks.stream()
+            .filter(each -> each.hasRun || hasACommit(each, known, breaks))
+            .filter(each -> gaveUp(each, point.id(), breaks))
+            .findFirst()
+            .orElse(null));
   }
 
   /**
@@ -112,6 +116,21 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
     return commit.term() < terms.incarnation().term()
         ? !wasReal
         : commit.term() >= terms.recoveryTerm();
+  }
+
+  /** Whether anything knows a commit from after this break, and from before the next. */
+  private static boolean hasACommit(Break each, List<Evidence> known, List<Break> all) {
+    return known.stream()
+        .map(evidence -> evidence.lastCommit.term())
+        .anyMatch(
+            term ->
+                term >= each.term
+                    && all.stream()
+                        .noneMatch(
+                            next ->
+                                next.kind.equals(each.kind)
+                                    && next.term > each.term
+                                    && next.term <= term));
   }
 
   private static boolean gaveUp(Break each, TxId id, List<Break> all) {

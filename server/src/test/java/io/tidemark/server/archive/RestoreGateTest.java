@@ -64,7 +64,8 @@ class RestoreGateTest {
 
   @Test
   void aPointPastTheCutOfABreakNeedsTheWordThatItWasGivenUp() {
-    Evidence recovered = knows("1001.25", new Break("it", "recovery", 1001, TxId.parse("1.20")));
+    Evidence recovered =
+        knows("1001.25", new Break("it", "recovery", 1001, TxId.parse("1.20"), true));
 
     assertThat(needs("1.21", FIRST, recovered)).containsExactly("--give-up 1001.25", "--given-up");
     assertThat(needs("1.20", FIRST, recovered)).containsExactly("--give-up 1001.25");
@@ -74,10 +75,19 @@ class RestoreGateTest {
   void aRecoveryThatOnlyTheFolderKnowsMayHaveGivenAnyEarlierPointUp() {
     var parent = new ParentCluster(0, List.of(), TxId.parse("1001.25"), 1001);
     Evidence folder = Evidence.inFolder(parent, null);
-    Evidence archive = knows("1001.25", new Break("it", "recovery", 1001, TxId.parse("1.20")));
+    Evidence archive =
+        knows("1001.25", new Break("it", "recovery", 1001, TxId.parse("1.20"), true));
 
     assertThat(needs("1.10", FIRST, folder)).contains("--given-up");
     assertThat(needs("1.10", FIRST, folder, archive)).doesNotContain("--given-up");
+  }
+
+  @Test
+  void aTakeOverGivesAPointUpOnceAnythingKnowsACommitOfItsCluster() {
+    Evidence parent = knows("1.30", new Break("it", "take-over", 9000, TxId.parse("1.20"), false));
+
+    assertThat(needs("1.30", FIRST, parent)).isEmpty();
+    assertThat(needs("1.30", FIRST, parent, knows("9000.25"))).contains("--given-up");
   }
 
   private static Evidence knows(String lastCommit, Break... breaks) {
