@@ -234,7 +234,10 @@ public final class Archiver {
     }
     List<Span> next = chainAfter(through, listed);
     boolean moved;
-    if (next.isEmpty()) {
+    long deleted = next.isEmpty() && !listed.isEmpty() ? deletedAfter(through, listed) : 0;
+    if (deleted > through) {
+      moved = passOver(deleted);
+    } else if (next.isEmpty()) {
       unreadSinceNanos = OptionalLong.empty();
       doubtedSeqno = doubtedSeqno == Long.MAX_VALUE ? through : doubtedSeqno;
       moved = !wouldLeaveHole(listed) && writeIfDue(listed);
@@ -251,6 +254,23 @@ public final class Archiver {
       scrub();
     }
     return moved;
+  }
+
+  /** How far the retention has deleted the log, if a hole follows a sequence number, or else 0. */
+  private long deletedAfter(long seqno, List<Span> listed) throws IOException {
+    return listed.getFirst().first() > seqno + 1 ? host.givenUpThrough() : 0;
+  }
+
+  /** A node that has just joined may still have log that the retention has deleted. */
+  private boolean passOver(long deleted) {
+    if (deleted > committedSeqno()) {
+      return false;
+    }
+    checkedAfter = deleted;
+    Progress now = progress;
+    var id = new TxId(host.replicaStatus().terms().termAt(deleted), deleted);
+    progress = new Progress(id, false, now.writing(), now.millis(), now.bytes());
+    return true;
   }
 
   /** Only the writer looks for damage, and with nothing to write, none would succeed a lost one. */

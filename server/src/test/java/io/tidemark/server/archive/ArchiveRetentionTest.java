@@ -218,6 +218,19 @@ class ArchiveRetentionTest {
   }
 
   @Test
+  void aNodeWithNoBookmarkDoesNotWriteAgainWhatTheRetentionHasDeleted() throws IOException {
+    cluster.keepsLog = true;
+    commitFor(RETENTION.multipliedBy(3));
+    List<String> chunks = store.names("/log/");
+
+    cluster.nodes.getLast().restart(TxId.ZERO);
+    cluster.settle();
+
+    assertThat(store.names("/log/")).isEqualTo(chunks);
+    assertThat(cluster.damage).isEmpty();
+  }
+
+  @Test
   void aDamagedListOfACopyDoesNotStopTheRetention() throws IOException {
     commitUntilThereAreCopies(1);
     String first = store.names("/state/").getFirst();
