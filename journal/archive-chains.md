@@ -24,7 +24,7 @@ The first 400 seeds, on the gate's first version, showed two faults. Both were m
 - **A take-over from a mirror dropped commits unasked** if the real archive could not be read, here for a file of keys from before a rotation. One seed showed it. An independent tester (a model) found the same on real nodes.
 - **A dead end.** The archive had moved, and the new place was lost. A take-over from the old place was told to use the new one, even with `--old-archive-lost`. About one seed in ten showed it.
 
-Four more seeds failed by the model's own fault. It had called an archive lost that only an old key could not open, and had restored from a folder whose place was lost, past a successor that nothing led to. In both the operator vouches falsely, and no gate can know better. The generator now does neither.
+Four more seeds failed by the model's own fault. It had called an archive lost that only an old key could not open, and had restored from a folder whose place was lost, past a successor that nothing led to. In both the operator vouches falsely, and no gate can know better. The generator now does neither. Seeds 0 to 319 pass on the mended gate.
 
 ## Planted bugs
 
