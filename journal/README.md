@@ -46,6 +46,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Speed ideas that have been tried](speed-ideas.md) | Every idea that was tried, with its gain |
 | [The rewritten write path on seven machines](peak-on-seven-machines.md) | On noisy machines at 90,000 a second, waits were longer than those of 0.2.0, and no processor time was saved |
 | [One write path](one-write-path.md) | Every node proposes whole batches under credit from the leader, inside the simulator |
 | [One flat form](flat-form.md) | Every run is validated where its bytes lie, by one validator |
@@ -150,6 +151,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [A model test around the real restore](archive-chains.md) | ? |
 | [How a rehearsal is kept apart from the real cluster](rehearsals.md) | The mark lives in the term history, and clients keep off a rehearsal |
 | [One way to take over, behind one gate](one-gate.md) | Every restore is a `--take-over` or a `--rehearsal`, for good |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
@@ -220,6 +222,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [A shorter check](shorter-check.md) | The linter runs beside the tests, the start caches are trained once, each planted bug's last seed is tried first, and twelve clusters run at once on 32 cores |
 | [Cases that no design could get right](impossible-cases.md) | Nineteen listed bugs became assumptions, each with its two runs and a test |
 | [Assumptions, reread](assumptions-review.md) | What the libraries really promise, and the defaults and caveats that hid faults |
 | [Tests that do not fail by chance](steady-tests.md) | Test clusters have a long lease, and a run that missed its case plays on |
@@ -238,6 +241,8 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Starving a node on one machine](starved-nodes.md) | A local node is starved by a budget of processor time, which signals enforce |
+| [The rig: a yardstick on one machine](rig.md) | ? |
 | [The benchmark's method](benchmark-method.md) | Every run checks each balance against what its replies imply |
 | [Varied traffic](varied-traffic.md) | Runs check payment rows, and draw their traffic from the seed |
 | [Long runs](long-runs.md) | Thirty minutes of load, and PostgreSQL through its checkpoints |

@@ -5,9 +5,9 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.replica.Batches;
+import io.tidemark.server.transfer.ReplayPace;
 import io.tidemark.store.engine.Engine;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,26 +17,14 @@ import java.util.function.Consumer;
  * reads the archive, and gives up on one that is too slow, since a peer's copy will do instead.
  */
 public final class MissedLog {
-  /** Says how long a reader may go on, from how fast it gets through its work. */
-  public interface Pace {
-    /** Starts the clock again. */
-    void begin();
-
-    /** Takes how much is left to do, in any one unit. */
-    void noteLeft(long work);
-
-    /** How much longer the next progress may take. Zero once the reader should give up. */
-    Duration patience();
-  }
-
   private static final int READ_BYTES = 8 << 20;
 
   private final Archive archive;
   private final ArchivedLog log;
   private final AtOnce atOnce;
-  private final Pace pace;
+  private final ReplayPace pace;
 
-  public MissedLog(Archive archive, AtOnce atOnce, Pace pace) {
+  public MissedLog(Archive archive, AtOnce atOnce, ReplayPace pace) {
     var store =
         new ImpatientStore(
             archive.store(), () -> Comparators.min(pace.patience(), ImpatientStore.PATIENCE));

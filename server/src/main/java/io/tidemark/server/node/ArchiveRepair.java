@@ -9,6 +9,7 @@ import io.tidemark.server.archive.AtOnce;
 import io.tidemark.server.archive.MissedLog;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.transfer.ReplayPace;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
@@ -84,7 +85,7 @@ final class ArchiveRepair {
   }
 
   /** The end of the archive's log, unless that is empty. There must be an archive. */
-  Optional<LogPosition> end(MissedLog.Pace pace) throws IOException {
+  Optional<LogPosition> end(ReplayPace pace) throws IOException {
     Archive archive = open();
     try (var _ = archive.store()) {
       return new MissedLog(archive, AT_ONCE, pace).end();
@@ -95,7 +96,7 @@ final class ArchiveRepair {
    * Replays the archive's log on a checkpoint of the node's own state, which shares its files, and
    * hands that to the installer. So a failure or a crash leaves the node as it was.
    */
-  void catchUp(Engine own, LogPosition end, MissedLog.Pace pace, Transfers.Installer installer)
+  void catchUp(Engine own, LogPosition end, ReplayPace pace, Transfers.Installer installer)
       throws IOException, ExecutionException, InterruptedException {
     Path state = folder.resolve("state");
     Trees.delete(state);

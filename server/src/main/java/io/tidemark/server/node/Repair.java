@@ -9,8 +9,8 @@ import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.host.RepairObstacle;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.Report;
-import io.tidemark.server.archive.MissedLog;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.transfer.ReplayPace;
 import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
@@ -213,12 +213,12 @@ final class Repair implements Transfers.Installer {
   }
 
   @Override
-  public Optional<LogPosition> archiveEnd(MissedLog.Pace pace) throws IOException {
+  public Optional<LogPosition> archiveEnd(ReplayPace pace) throws IOException {
     return fromArchive.end(pace);
   }
 
   @Override
-  public void replayTo(LogPosition position, MissedLog.Pace pace)
+  public void replayTo(LogPosition position, ReplayPace pace)
       throws IOException, ExecutionException, InterruptedException {
     fromArchive.catchUp(storage.engine(), position, pace, this);
   }

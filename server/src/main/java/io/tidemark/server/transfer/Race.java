@@ -1,6 +1,5 @@
 package io.tidemark.server.transfer;
 
-import io.tidemark.server.archive.MissedLog;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -13,7 +12,7 @@ import java.util.function.LongSupplier;
  * <p>A way that has lost is expected to take at least twice as long as the winner, so turns get
  * ever longer, and a way that cannot end at all never keeps the other from ending.
  */
-final class Race implements MissedLog.Pace {
+final class Race implements ReplayPace {
   /** No pace is judged sooner, and a smaller gain is not worth a change of ways. */
   private static final double SLACK_SECONDS = 30;
 

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
-import io.tidemark.server.archive.MissedLog;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Lane;
 import io.tidemark.server.peer.Peers;
@@ -57,12 +56,12 @@ public final class Transfers implements AutoCloseable {
     }
 
     /** Where the archive's log ends. */
-    default Optional<LogPosition> archiveEnd(MissedLog.Pace pace) throws IOException {
+    default Optional<LogPosition> archiveEnd(ReplayPace pace) throws IOException {
       return Optional.empty();
     }
 
     /** Makes a checkpoint at a position by that replay, and {@linkplain #install installs} it. */
-    default void replayTo(LogPosition position, MissedLog.Pace pace)
+    default void replayTo(LogPosition position, ReplayPace pace)
         throws IOException, ExecutionException, InterruptedException {}
 
     /**

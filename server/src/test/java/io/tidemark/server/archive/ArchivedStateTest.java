@@ -8,6 +8,7 @@ import io.tidemark.log.LogReader;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.Batches;
+import io.tidemark.server.transfer.ReplayPace;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** A node that has only its log gets the exact state from the archive, or none. */
 class ArchivedStateTest {
-  private static final MissedLog.Pace UNHURRIED = new Allowing(Duration.ofHours(1));
+  private static final ReplayPace UNHURRIED = new Allowing(Duration.ofHours(1));
   private static final AtOnce IN_TURN = new AtOnce(Runnable::run, 3);
 
   private final Random random = new Random(1);
@@ -131,7 +132,7 @@ class ArchivedStateTest {
         .hasMessageContaining("the slower way");
   }
 
-  private record Allowing(Duration patience) implements MissedLog.Pace {
+  private record Allowing(Duration patience) implements ReplayPace {
     @Override
     public void begin() {}
 

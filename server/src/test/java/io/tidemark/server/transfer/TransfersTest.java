@@ -9,7 +9,6 @@ import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogPosition;
-import io.tidemark.server.archive.MissedLog;
 import io.tidemark.server.peer.Lane;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.TestNetwork;
@@ -169,12 +168,12 @@ class TransfersTest {
           }
 
           @Override
-          public Optional<LogPosition> archiveEnd(MissedLog.Pace pace) {
+          public Optional<LogPosition> archiveEnd(ReplayPace pace) {
             return Optional.of(archiveEnd);
           }
 
           @Override
-          public void replayTo(LogPosition position, MissedLog.Pace pace) {
+          public void replayTo(LogPosition position, ReplayPace pace) {
             installed.complete(position);
           }
         });
