@@ -151,7 +151,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
-| [A model test around the real restore](archive-chains.md) | ? |
+| [A model test around the real restore](archive-chains.md) | Random chains of restores, moves and faults must each give the model's state or a refusal |
 | [How a rehearsal is kept apart from the real cluster](rehearsals.md) | The mark lives in the term history, and clients keep off a rehearsal |
 | [One way to take over, behind one gate](one-gate.md) | Every restore is a `--take-over` or a `--rehearsal`, for good |
 | [The archive](archive.md) | Overlapping chunks from any node, and no log is trimmed until they have been read back |
@@ -242,7 +242,7 @@ Within each subject, the pages that describe the present design come first.
 | Page | Decision |
 | --- | --- |
 | [Starving a node on one machine](starved-nodes.md) | A local node is starved by a budget of processor time, which signals enforce |
-| [The rig: a yardstick on one machine](rig.md) | ? |
+| [The rig: a yardstick on one machine](rig.md) | A leader and a busy follower on their own cores, beside unchanged nodes, and the figures of 0.4.0 |
 | [The benchmark's method](benchmark-method.md) | Every run checks each balance against what its replies imply |
 | [Varied traffic](varied-traffic.md) | Runs check payment rows, and draw their traffic from the seed |
 | [Long runs](long-runs.md) | Thirty minutes of load, and PostgreSQL through its checkpoints |

@@ -50,7 +50,9 @@ The tester then found three more, of which two came from letting a rehearsal hav
 - A revocation that was only practised became real when the take-over used the rehearsal's place. Such a place is refused.
 - A restore that was run again from the same folder, with its own archive unmounted, dropped what its first run had committed. The parent's place shows that this incarnation left it, so the own place must be in reach.
 
-A seventh find revived payments that a successor had given up. The gate wanted one place to show that the successor had been declared and had run, which a lost or restarted archive does not. Now any known commit of that successor shows it.
+The first mend knew a rehearsal's place by its lack of older objects, which missed one that `archive move` had filled with a copy of production's. The mark in its log now counts too.
+
+A seventh find revived payments that a successor had given up. The gate wanted one place to show that the successor had been declared and had run, which a lost or restarted archive does not. Now any known commit of that successor shows it, and its cut is also read from the terms in its log.
 
 A rehearsal that writes to no archive at all would be the simpler rule. It needs a node that starts without its archive, and archives of 0.4.0's rehearsals would remain.
 

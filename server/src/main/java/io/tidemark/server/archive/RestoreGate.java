@@ -53,6 +53,7 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
           TxId kept = epochs.thatBegan(part.incarnation()).map(Epochs.Recovery::cut).orElse(last);
           last = Comparators.max(last, chunk.map(LogChunk::end).orElse(kept));
           last = Comparators.max(last, LogReach.of(part).vouched());
+          chunk.flatMap(end -> restoreIn(end.terms(), source)).ifPresent(breaks::add);
         }
       }
       for (Epochs.Recovery recovery : epochs.recoveries()) {
@@ -69,6 +70,19 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
         breaks.add(new Break(source, "take-over", each.firstTerm(), each.restored(), hasRun));
       }
       return new Evidence(source, last, breaks, takeOvers, declared);
+    }
+
+    /**
+     * An archive that was begun again has no record of its cluster's take-over, but its log has.
+     */
+    private static Optional<Break> restoreIn(TermHistory terms, String source) {
+      TxId mark = terms.incarnation();
+      long kept = mark.seqno() - 1;
+      return mark.term() == 0
+          ? Optional.empty()
+          : Optional.of(
+              new Break(
+                  source, "take-over", mark.term(), new TxId(terms.termAt(kept), kept), true));
     }
 
     static Evidence inFolder(ParentCluster parent, @Nullable SeenArchive seen) {

@@ -181,11 +181,18 @@ public final class Succession {
   }
 
   /**
-   * Whether a restored cluster began this place, and nobody has declared it real. It may be a
-   * rehearsal's archive, which knows nothing of the cluster that it was restored from.
+   * Whether this is a rehearsal's archive, or one that a restored cluster began and that nobody has
+   * declared real. Neither knows what became of the cluster that it was restored from.
    */
   boolean mayBeARehearsals() throws IOException {
     long owner = lastOtherOwner();
+    if (owner > 0
+        && lastPartOf(owner)
+            .lastReadableChunk()
+            .filter(end -> end.terms().isRehearsal())
+            .isPresent()) {
+      return true;
+    }
     return owner > 0
         && identity.first(Kind.DECLARED, owner).isEmpty()
         && identity.records().stream().allMatch(record -> record.incarnation() >= owner)
