@@ -45,11 +45,15 @@ These are single runs on 32-core AMD EPYC virtual machines, with no wrong answer
 | Run | Capacity | Excess p50; p99 in ms | µs on the leader; the follower |
 | --- | --- | --- | --- |
 | Five cores, seed 715183122 | 132,168 | 8.6; 30.7 at 90,000 | 27; 31 |
+| The same on a machine whose host withheld nothing, seed 260254382 | 144,424 | 8.8; 35.8 at 90,000 | 25; 30 |
 | The same with `--voters 5`, on another machine | 128,318 | 10.6; 33.5 at 90,000 | 30; 34 |
 | `--cores 8` | At least 172,182 | 10.0; 30.8 at 140,000 | 22; 26 |
 | `--full`, seed 584925003 | 99,803 | 14; 62 at 89,000, and events 80 at p99 | 25; 40 |
 | `--application example`, seed 948541285 | 120,952 | 10.8; 31.6 at 90,000 | 31; 34 |
+| `--vary`, seed 165803947 | 40,317 | 10.3; 65.3 at 30,000 | 45; 51 at 48,000 |
 
+- **Like runs on different machines differ by 9%.** The spread on one machine has not been measured, so a gain of 5% is not yet known to show.
+- That varied shape failed with the cores half idle, on a p99 that hovered about 100 ms from 40,000 to 54,000. Its capacity is therefore noisy. A 5 s step also holds too few of its 2 s pulses, and offered about 6% under its rate; `--step-seconds 6` has whole pulses.
 - **Overload:** offered 198,000, the follower's banks got 0.81 of the capacity, and the lead did not move.
 - **120 s at 120,000 did not hold:** its p99 was 307 ms, with no growing backlog, while the host withheld a tenth of the time. So the confirmed capacity is not known yet, and may be well below that of short steps.
 - The example was moved to `RECORD` tables before these runs, on the earlier finding that compaction of its `APPEND` tables took 5 to 9 µs. The two were not compared again.
