@@ -222,7 +222,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
-| [A shorter check](shorter-check.md) | The linter runs beside the tests, the start caches are trained once, each planted bug's last seed is tried first, and twelve clusters run at once on 32 cores |
+| [A shorter check](shorter-check.md) | The linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first |
 | [Cases that no design could get right](impossible-cases.md) | Nineteen listed bugs became assumptions, each with its two runs and a test |
 | [Assumptions, reread](assumptions-review.md) | What the libraries really promise, and the defaults and caveats that hid faults |
 | [Tests that do not fail by chance](steady-tests.md) | Test clusters have a long lease, and a run that missed its case plays on |

@@ -1,7 +1,7 @@
 # A shorter check
 
-**Decided:** the linter runs beside the tests, the start caches are trained once, each planted bug's last seed is tried first, and twelve clusters run at once on 32 cores.
-**Still holds:** yes. The aim was half the time, and processor time now limits it.
+**Decided:** the linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first. Eight clusters still run at once on 32 cores.
+**Still holds:** yes. The aim was half the time, and it was missed, since processor time limits the check.
 **Superseded by:** nothing.
 
 ## The problem
@@ -34,7 +34,12 @@ That is 780 s of 32 cores, though a saturated machine inflates such figures. No 
 | Split the drills' class in two | It alone took 492 s |
 | The first compiler only, in the tests' own JVMs | Not tried. It would save about 3%, and change the load that the tests make |
 
-At a load of over 200, three tests of real nodes ran out of time, so more clusters would only make the check less steady.
+## Why eight clusters stay
+
+With 12 on an otherwise quiet machine, the load was 110 to 130, each class took about a third longer, and the whole was no quicker. `DamagedRecordIT` ran out of time there, waiting for its archive to take 280 MB.
+At a load of over 200, so did `LogArchiveIT`, and `ProceduresIT` lost a second node to its runaway call, which was not traced.
+
+In that run the shared caches also vanished halfway. By reading, the outside check calls the checkout's launcher, which has the same jars and another checksum, and so took them for stale. Only plain calls of `tidemark` get them now.
 
 ## What is left
 

@@ -89,14 +89,15 @@ public record Shell(Path folder) {
   }
 
   /**
-   * The start caches that {@code bin/check} has trained for the built distribution. Another install
-   * gets none, since its training would outlive the test.
+   * The start caches that {@code bin/check} has trained, for a plain call of the built
+   * distribution. Any other launcher would begin a training of its own, which outlives the test and
+   * removes them.
    */
   private static String startCachesFor(String command) {
     String trained = System.getenv(StartCache.VARIABLE);
-    return trained == null || command.contains("/bin/tidemark")
-        ? "off"
-        : Path.of(trained).getParent().toString();
+    return trained != null && command.replace(PATIENTLY, "").startsWith("tidemark ")
+        ? Path.of(trained).getParent().toString()
+        : "off";
   }
 
   public Logbooks logbooks() {
