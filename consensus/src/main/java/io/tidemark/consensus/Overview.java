@@ -57,6 +57,7 @@ public record Overview(
    * @param stalled whether its disk has stopped taking writes
    * @param couldLead whether it is a voter that has caught up and is warm. Only a leader knows
    * @param roundTrip the shortest of the last minutes, or null if it is not reachable
+   * @param recentRoundTrip that of the last seconds, load included
    */
   public record Member(
       NodeId node,
@@ -66,7 +67,8 @@ public record Overview(
       boolean stalled,
       boolean couldLead,
       long lag,
-      @Nullable Duration roundTrip) {
+      @Nullable Duration roundTrip,
+      Duration recentRoundTrip) {
     public String name() {
       return node.name();
     }
@@ -93,6 +95,7 @@ public record Overview(
               health.stalled(),
               role instanceof Leader,
               role instanceof Leader ? last - state.durable().seqno() : 0,
+              Duration.ZERO,
               Duration.ZERO));
     }
     for (Contact contact : roster.others()) {
@@ -107,7 +110,8 @@ public record Overview(
               reachable && contact.stalled(),
               progress != null && progress.couldLead(now),
               Math.max(0, last - (progress != null ? progress.durable() : contact.lastSeqno())),
-              reachable ? Duration.ofNanos(contact.roundTrip(now)) : null));
+              reachable ? Duration.ofNanos(contact.roundTrip(now)) : null,
+              Duration.ofNanos(contact.recent().mean())));
     }
     members.sort(Comparator.comparing(Member::node));
     return new Overview(

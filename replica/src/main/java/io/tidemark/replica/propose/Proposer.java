@@ -434,7 +434,12 @@ public final class Proposer implements WriteFlow {
     gates.sample(
         nowNanos - sampledNanos,
         held -> {
-          writeQueue.forEachLine((oldest, length) -> held.accept(gateBefore(oldest), length));
+          writeQueue.forEachLine(
+              (oldest, length) -> {
+                Gate gate = gateBefore(oldest);
+                oldest.share.heldBy = gate;
+                held.accept(gate, length);
+              });
           held.accept(
               writeQueue.isGrantedCredit() ? Gate.RERUNS : Gate.LEADER, inflight.heldByLeader());
         });
@@ -481,6 +486,7 @@ public final class Proposer implements WriteFlow {
 
   private void refuse(Submission write, Gate gate, TidemarkException reason) {
     gates.addRefusal(gate);
+    write.gate = gate;
     replies.fail(write, reason);
   }
 

@@ -56,6 +56,7 @@ final class Replies {
         guest.answer(applied);
       }
       case Outcome.Applied applied -> {
+        write.issuedNanos = contact.nowNanos();
         writeQueue.answered(write);
         writeQueue.holdResult(write, applied.result().body().length());
         if (applied.isToldByStatus()) {
@@ -71,6 +72,7 @@ final class Replies {
    */
   void fail(Submission write, TidemarkException reason) {
     writeQueue.end(write);
+    write.tellDelay(contact.nowNanos(), true);
     if (write.inDoubt || reason.code() == ErrorCode.UNKNOWN) {
       tell(write).unknown(write.inDoubt ? IN_DOUBT : reason);
     } else {
@@ -192,12 +194,14 @@ final class Replies {
         }
       }
       writeQueue.end(write);
+      write.tellDelay(contact.nowNanos(), false);
       tell(write).settled(outcome, status);
       return true;
     }
 
     private boolean giveUp() {
       writeQueue.end(write);
+      write.tellDelay(contact.nowNanos(), true);
       String message = "the write is " + id() + ", but this node cannot follow it; ask another";
       tell(write)
           .unknown(

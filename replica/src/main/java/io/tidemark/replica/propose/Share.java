@@ -1,8 +1,10 @@
 package io.tidemark.replica.propose;
 
 import io.tidemark.replica.flow.AwaitedResults;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.QueuedWrites;
 import io.tidemark.replica.flow.RaceWindow;
+import org.jspecify.annotations.Nullable;
 
 /** What one identity has in a proposer. Only its public methods may be called without its lock. */
 public final class Share implements QueuedWrites {
@@ -38,6 +40,9 @@ public final class Share implements QueuedWrites {
 
   /** How long its last run took, from which the length of a batch is estimated. */
   long lastRunNanos;
+
+  /** What its waiting writes were last seen to wait for. */
+  @Nullable Gate heldBy;
 
   private volatile long queuedBytes;
 

@@ -1,5 +1,7 @@
 package io.tidemark.replica.propose;
 
+import io.tidemark.replica.flow.Delay;
+import io.tidemark.replica.flow.Gate;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Result;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +46,13 @@ final class Submission {
   long resultBytes;
 
   /** When its run began. */
-  long startedNanos;
+  long startedNanos = UNTIMED;
+
+  /** When the leader gave it an ID. */
+  long issuedNanos = UNTIMED;
+
+  /** What held it in the queue, or refuses it. */
+  @Nullable Gate gate;
 
   /** How many of its identity's writes were under way then. */
   int startedAmong;
@@ -65,5 +73,14 @@ final class Submission {
     this.submittedNanos = nowNanos;
     procedure =
         write.request().operation() instanceof Operation.Call call ? call.procedure() : null;
+  }
+
+  /** Tells the writer where the time went, if that is of interest. It is about to be answered. */
+  void tellDelay(long nowNanos, boolean failed) {
+    if (nowNanos - submittedNanos >= Delay.SLOW_NANOS || (failed && gate != null)) {
+      long started = startedNanos == UNTIMED ? nowNanos : startedNanos;
+      long issued = issuedNanos == UNTIMED ? nowNanos : issuedNanos;
+      write.delayed(new Delay(started - submittedNanos, issued - started, nowNanos - issued, gate));
+    }
   }
 }

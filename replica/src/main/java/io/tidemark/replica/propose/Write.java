@@ -3,6 +3,7 @@ package io.tidemark.replica.propose;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.replica.flow.Delay;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,9 @@ public interface Write {
 
   /** The transaction was Pending at some moment after the write was submitted. */
   default void pending(Outcome.Applied outcome) {}
+
+  /** Comes just before the last answer, if the write was slow or a gate refuses it. */
+  default void delayed(Delay delay) {}
 
   /** The ID is final. An Invalid result must not be shown. */
   void settled(Outcome.Applied outcome, TxStatus status);

@@ -166,6 +166,7 @@ final class WriteQueue {
       share.raceWindow.onStart(share.unanswered, now - next.submittedNanos > LATE_NANOS, now);
       next.unansweredAmong = ++share.unanswered;
       next.startedNanos = now;
+      next.gate = now - next.submittedNanos > LATE_NANOS ? share.heldBy : null;
       next.startedAmong = ++share.underWay;
       charge(next, share.lastRunBytes);
       return next;

@@ -10,6 +10,7 @@ import io.tidemark.log.TermHistory;
 import io.tidemark.replica.start.Readiness;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.Report;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
@@ -62,6 +63,14 @@ class RepairTest {
 
   private static Overview.Member voter(String name, boolean confirmed, boolean stalled) {
     return new Overview.Member(
-        new NodeId(name, 0), Suffrage.VOTER, true, confirmed, stalled, false, 0, null);
+        new NodeId(name, 0),
+        Suffrage.VOTER,
+        true,
+        confirmed,
+        stalled,
+        false,
+        0,
+        null,
+        Duration.ZERO);
   }
 }

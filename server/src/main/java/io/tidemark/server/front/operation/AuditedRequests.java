@@ -162,6 +162,7 @@ public final class AuditedRequests implements AutoCloseable {
               TABLES,
               QUERY,
               LOOK_UP,
+              LOOK_UP_OF,
               HISTORY,
               PIN,
               TX,

@@ -5,6 +5,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.replica.answer.WriteCall;
+import io.tidemark.replica.flow.Delay;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.service.ReplicaService;
@@ -35,6 +36,7 @@ final class ClientWrite implements Write, Runnable {
   // The proposer sets these, and then leaves this write itself in the loop's mailbox.
   private Outcome.@Nullable Applied settled;
   private TxStatus status = TxStatus.PENDING;
+  private @Nullable Delay delay;
 
   ClientWrite(
       ReplyChannel origin,
@@ -92,6 +94,11 @@ final class ClientWrite implements Write, Runnable {
   }
 
   @Override
+  public void delayed(Delay stages) {
+    delay = stages;
+  }
+
+  @Override
   public void pending(Outcome.Applied outcome) {
     handOver(
         outcome,
@@ -132,9 +139,11 @@ final class ClientWrite implements Write, Runnable {
     if (!call.wasToldPending()) {
       countAnswered(outcome.result());
     }
+    long waitNanos = System.nanoTime() - arrivalNanos;
     if (status == TxStatus.COMMITTED) {
-      countCommitted(outcome.result());
+      countCommitted(outcome.result(), waitNanos);
     }
+    tally.notes().settled(request(), outcome, status, waitNanos, delay);
     if (call.wasToldPending()
         || !(operation() instanceof Operation.Commit)
         || !contention().holdsWinner(operation(), later(() -> finish(outcome)))) {
@@ -162,6 +171,7 @@ final class ClientWrite implements Write, Runnable {
 
   private void fail(TidemarkException error) {
     release();
+    tally.notes().failed(request(), error, System.nanoTime() - arrivalNanos, delay);
     if (error.code() != ErrorCode.UNKNOWN) {
       tally.identities().refused(request().caller());
     }
@@ -181,8 +191,7 @@ final class ClientWrite implements Write, Runnable {
     }
   }
 
-  private void countCommitted(Result result) {
-    long waitNanos = System.nanoTime() - arrivalNanos;
+  private void countCommitted(Result result, long waitNanos) {
     tally.identities().committed(request().caller(), result instanceof Result.Declined, waitNanos);
     meters.committed(
         Objects.requireNonNullElse(procedureThatGave(result), ProcedureMeters.NO_PROCEDURE),

@@ -164,10 +164,13 @@ public final class Operations {
         answer(origin, request, bytes);
       }
     } catch (RuntimeException e) {
+      TidemarkException error = ClientErrors.explain(e);
       if (request.hasWrite()) {
-        tally.identities().refused(origin.caller().principal());
+        Principal sender = origin.caller().principal();
+        tally.identities().refused(sender);
+        tally.notes().turnedAway(sender, request.getWrite().getRequestId(), error);
       }
-      tally.fail(origin, request.getTag(), ClientErrors.explain(e));
+      tally.fail(origin, request.getTag(), error);
     }
   }
 
@@ -268,6 +271,10 @@ public final class Operations {
               .thenApply(reply::setTables);
       case QUERY -> timeWaits.query(origin, request.getQuery()).thenApply(reply::setQuery);
       case LOOK_UP -> reads.lookUp(origin, request.getLookUp()).thenApply(reply::setWrite);
+      case LOOK_UP_OF -> {
+        requireReadsEverything(caller);
+        yield reads.lookUpOf(origin, request.getLookUpOf()).thenApply(reply::setWrite);
+      }
       case HISTORY -> audits.history(origin, request.getHistory()).thenApply(reply::setHistory);
       case PIN -> audits.pin(caller, request.getPin()).thenApply(reply::setPin);
       case TX -> txStatuses.status(origin, request.getTx()).thenApply(reply::setTx);

@@ -30,6 +30,7 @@ import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.IndexRequest;
 import io.tidemark.wire.v1.KeyName;
+import io.tidemark.wire.v1.LookUpOfRequest;
 import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.QueryReply;
@@ -43,8 +44,10 @@ import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.View;
 import io.tidemark.wire.v1.WriteReply;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gets, scans and index reads. Each is authorised, read, and only then vouched for. */
@@ -220,16 +223,38 @@ final class Reads {
   }
 
   CompletableFuture<WriteReply> lookUp(ReplyChannel origin, LookUpRequest request) {
-    Bytes id = Wire.bytes(request.getRequestId());
+    return lookUp(origin, List.of(origin.caller().principal()), Wire.bytes(request.getRequestId()));
+  }
+
+  /** A request belongs to a name and a role, and this finds it whatever the role was. */
+  CompletableFuture<WriteReply> lookUpOf(ReplyChannel origin, LookUpOfRequest request) {
+    List<Principal> senders =
+        Stream.of(Role.ADMIN, Role.OPERATOR, Role.MEMBER)
+            .map(role -> new Principal(request.getIdentity(), role))
+            .toList();
+    return lookUp(origin, senders, Wire.bytes(request.getRequestId()));
+  }
+
+  /** It says that the request has not run only if that is certain for each of the senders. */
+  private CompletableFuture<WriteReply> lookUp(
+      ReplyChannel origin, List<Principal> senders, Bytes id) {
     return read(
         origin,
         ReadOptions.newBuilder().setView(View.VIEW_LINEARIZABLE).build(),
         1,
         (_, snapshot) -> {
-          var found = sources.preparer().lookUp(snapshot, origin.caller().principal(), id);
-          return WriteReplies.describe(found, origin.caller().principal())
-              .setStatus(Status.STATUS_COMMITTED)
-              .build();
+          TidemarkException absent = null;
+          for (Principal sender : senders) {
+            try {
+              var found = sources.preparer().lookUp(snapshot, sender, id);
+              return WriteReplies.describe(found, sender)
+                  .setStatus(Status.STATUS_COMMITTED)
+                  .build();
+            } catch (TidemarkException e) {
+              absent = absent == null || absent.code() == ErrorCode.NOT_FOUND ? e : absent;
+            }
+          }
+          throw Objects.requireNonNull(absent);
         });
   }
 

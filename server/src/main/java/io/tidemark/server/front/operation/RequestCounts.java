@@ -9,6 +9,7 @@ import io.tidemark.server.front.request.ClientErrors;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.metrics.ClientExpiries;
 import io.tidemark.server.metrics.IdentityCounts;
+import io.tidemark.server.vitals.WriteNotes;
 import io.tidemark.wire.v1.Request.OperationCase;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -22,6 +23,7 @@ public final class RequestCounts {
   private final Counter admitted;
   private final EventReaders eventReaders = new EventReaders(System::nanoTime);
   private final IdentityCounts identities = new IdentityCounts();
+  private final WriteNotes notes = new WriteNotes();
   private final InvalidReplies invalidReplies = new InvalidReplies(System::nanoTime);
   private final ClientExpiries expiries;
 
@@ -79,6 +81,10 @@ public final class RequestCounts {
 
   IdentityCounts identities() {
     return identities;
+  }
+
+  WriteNotes notes() {
+    return notes;
   }
 
   InvalidReplies invalidReplies() {
