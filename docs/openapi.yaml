@@ -86,6 +86,32 @@ paths:
             example: {from: north/payroll, to: south/alice, amount: 12500, currency: EUR}
       responses: {"200": {$ref: "#/components/responses/Written"}, default: {$ref: "#/components/responses/Error"}}
 
+  /v1/calls:
+    post:
+      operationId: calls
+      summary: Runs up to 10,000 calls, each as a transaction of its own, and answers once all are final.
+      description: They may take effect in any order. One that is refused spoils no other, and a resend repeats none.
+      parameters:
+        - $ref: "#/components/parameters/Numbers"
+        - $ref: "#/components/parameters/FirstAttempt"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Calls"}
+            example:
+              calls:
+                - {request_id: pay-17, procedure: ledger.transfer, arguments: {from: north/payroll, to: south/alice, amount: 12500, currency: EUR}}
+                - {request_id: open-18, procedure: ledger.open, arguments: {accounts: [{account: north/savings, currency: EUR, balance: 0}]}}
+                - {request_id: typo-19, procedure: ledger.transfer, arguments: {sum: 1}}
+      responses:
+        "200":
+          description: Each call's outcome, in their order.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CallResults"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/commit:
     post:
       operationId: commit
@@ -1280,7 +1306,7 @@ components:
     Write:
       type: object
       required: [status, result, declined, duplicate]
-      properties:
+      properties: &write
         txid: {$ref: "#/components/schemas/TxId"}
         status: {$ref: "#/components/schemas/Status"}
         result: {description: "The procedure's result, or `{\"declined\": REASON}`, or null."}
@@ -1430,7 +1456,7 @@ components:
     Error:
       type: object
       required: [error, message, retryable]
-      properties:
+      properties: &error
         error:
           type: string
           enum: [BAD_REQUEST, FORBIDDEN, NOT_FOUND, CONFLICT, ROLLED_BACK, TOO_OLD, LOST, TOO_LARGE,
@@ -1452,6 +1478,28 @@ components:
             term: {type: integer, format: int64}
             applied: {$ref: "#/components/schemas/TxId"}
             committed: {$ref: "#/components/schemas/TxId"}
+    Calls:
+      type: object
+      required: [calls]
+      properties:
+        calls: {type: array, maxItems: 10000, items: {$ref: "#/components/schemas/Call"}}
+    Call:
+      type: object
+      required: [request_id, procedure]
+      properties:
+        request_id: {type: string, minLength: 1, maxLength: 128}
+        procedure: {type: string}
+        arguments: {description: The procedure's arguments.}
+    CallResults:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {$ref: "#/components/schemas/CallResult"}}
+    CallResult:
+      type: object
+      description: Either the fields of a `Write`, with `status`, or those of an `Error`, with `error`.
+      properties:
+        <<: [*write, *error]
     Time: {type: string, description: "As 2030-01-31T08:00:00Z."}
     EventPage:
       type: object

@@ -10,6 +10,12 @@ public final class Limits {
   /** One request on the wire, arguments included. */
   public static final int REQUEST_BYTES = 4 << 20;
 
+  /** The calls in one {@code POST /v1/calls}. */
+  public static final int REQUEST_CALLS = 10_000;
+
+  /** Their results together. A call whose result does not fit is told to ask again. */
+  public static final int REQUEST_RESULTS_BYTES = 4 << 20;
+
   /** A procedure's result as JSON. It is stored, unless the call only read. */
   public static final int RESULT_BYTES = 64 << 10;
 

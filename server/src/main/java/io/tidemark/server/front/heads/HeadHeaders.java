@@ -13,6 +13,8 @@ import io.tidemark.server.front.heads.ShownHeads.Finding;
 import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.front.request.CallInterceptor;
 import io.tidemark.server.front.request.ClientErrors;
+import io.tidemark.server.front.request.ManyReplies;
+import io.tidemark.server.front.request.ManyWrites;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.front.request.SingleRequest;
 import io.tidemark.server.front.request.Source;
@@ -96,6 +98,18 @@ public final class HeadHeaders {
               answer(request.hasHead(), thrown == null ? Wire.calledCommitted(reply) : TxId.ZERO);
               return thrown == null ? reply : ClientErrors.reply(request.getTag(), thrown);
             });
+  }
+
+  /** As {@link ManyWrites#run}, once the heads have passed. If they do not, no write runs. */
+  public CompletableFuture<List<Reply>> run(
+      List<Request> writes, ManyReplies replies, BiConsumer<ReplyChannel, Request> handler) {
+    return oncePassed(() -> ManyWrites.run(callContext, writes, replies, handler))
+        .whenComplete(
+            (all, thrown) -> answer(false, newestCommitted(thrown == null ? all : List.of())));
+  }
+
+  private static TxId newestCommitted(List<Reply> replies) {
+    return replies.stream().map(Wire::calledCommitted).max(TxId::compareTo).orElse(TxId.ZERO);
   }
 
   /** Has the pages bring signed heads, as they do anyway for a caller that shows one. */

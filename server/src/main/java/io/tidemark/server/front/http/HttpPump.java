@@ -73,8 +73,7 @@ final class HttpPump<T extends Message> {
       return;
     }
     // Lines of JSON can end with the reason. Any other body must be seen to break off.
-    if (type.equals(HttpApi.JSON_LINES)
-        && body.tryWrite(Responses.line(Responses.errorBody(error)))) {
+    if (type.equals(HttpApi.JSON_LINES) && body.tryWrite(Responses.lastLine(error))) {
       body.close();
     } else {
       body.abort();

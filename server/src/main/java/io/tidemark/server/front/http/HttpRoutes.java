@@ -76,7 +76,7 @@ final class HttpRoutes {
     this.body = body;
   }
 
-  /** Returns a {@link Request}, or the request for a stream: a feed, events or a backup. */
+  /** Returns the {@linkplain JsonRequest#message message}. */
   static Message parse(Target target, RequestHeaders headers, ByteString body) {
     Message message = new HttpRoutes(target, headers, body).route().build();
     target.finish();
@@ -100,6 +100,7 @@ final class HttpRoutes {
       case "PUT /v1/kv" -> request.setWrite(change(Mutation.newBuilder().setPut(body)));
       case "DELETE /v1/kv" -> request.setWrite(change(Mutation.newBuilder().setDelete(true)));
       case "POST /v1/call" -> request.setWrite(write().setCall(call()));
+      case "POST /v1/calls" -> commonToCalls();
       case "POST /v1/query" ->
           request.setQuery(QueryRequest.newBuilder().setCall(call()).setOptions(readOptions()));
       case "POST /v1/commit" ->
@@ -195,6 +196,14 @@ final class HttpRoutes {
         .setFirstAttemptMs(firstAttemptMs());
   }
 
+  private WriteRequest.Builder commonToCalls() {
+    RequestIdHeader.refuseLookalikes(headers, "give each call its own request_id");
+    return WriteRequest.newBuilder()
+        .setWait(
+            target.choice("wait", Map.of("committed", Wait.WAIT_COMMITTED), Wait.WAIT_COMMITTED))
+        .setFirstAttemptMs(firstAttemptMs());
+  }
+
   private long firstAttemptMs() {
     return number("Tidemark-First-Attempt-Ms", headers.get("tidemark-first-attempt-ms", "0"));
   }
@@ -204,12 +213,14 @@ final class HttpRoutes {
     return write().setCommit(Commit.newBuilder().addMutations(mutation));
   }
 
-  /** A generated client sends {@code null} where it was given no arguments. */
   private Call.Builder call() {
-    boolean hasNone = body.isEmpty() || body.equals(JSON_NULL);
-    return Call.newBuilder()
-        .setProcedure(target.segment())
-        .setArguments(hasNone ? ByteString.copyFromUtf8("{}") : body);
+    return Call.newBuilder().setProcedure(target.segment()).setArguments(orNone(body));
+  }
+
+  /** A generated client sends {@code null} where it was given no arguments. */
+  static ByteString orNone(ByteString arguments) {
+    boolean hasNone = arguments.isEmpty() || arguments.equals(JSON_NULL);
+    return hasNone ? ByteString.copyFromUtf8("{}") : arguments;
   }
 
   private KeyName.Builder keyName() {

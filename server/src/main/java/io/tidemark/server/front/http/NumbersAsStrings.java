@@ -2,14 +2,8 @@ package io.tidemark.server.front.http;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.google.protobuf.ByteString;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.json.WrittenJson;
-import io.tidemark.store.Catalog;
-import io.tidemark.store.txn.request.QuotedNumbers;
-import io.tidemark.wire.Wire;
-import io.tidemark.wire.v1.Call;
 import io.tidemark.wire.v1.Reply;
-import io.tidemark.wire.v1.Request;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
@@ -21,28 +15,12 @@ final class NumbersAsStrings {
   /** Only a request whose reply has a result, or events, takes the parameter. */
   static boolean areAskedFor(String path, Target target) {
     return (path.startsWith("/v1/call/")
+            || path.equals("/v1/calls")
             || path.startsWith("/v1/query/")
             || path.startsWith("/v1/request/")
             || path.endsWith("/events")
             || path.endsWith("/events/page"))
         && target.choice("numbers", Map.of("strings", true), false);
-  }
-
-  /** The call or the query, with its {@link QuotedArguments} as numbers. */
-  static Request unquote(Request request, Catalog catalog) {
-    Request.Builder plain = request.toBuilder();
-    Call.Builder call =
-        request.hasQuery()
-            ? plain.getQueryBuilder().getCallBuilder()
-            : plain.getWriteBuilder().getCallBuilder();
-    Bytes arguments =
-        QuotedArguments.unquote(catalog, call.getProcedure(), Wire.bytes(call.getArguments()));
-    call.setArguments(
-        Wire.bytes(
-            request.getWrite().getRequestId().isEmpty()
-                ? arguments
-                : QuotedNumbers.mark(arguments)));
-    return plain.build();
   }
 
   static Reply in(Reply reply) {

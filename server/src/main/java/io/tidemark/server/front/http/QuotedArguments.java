@@ -6,51 +6,80 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.google.common.primitives.Primitives;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.txn.request.QuotedNumbers;
+import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.Call;
+import io.tidemark.wire.v1.Request;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Takes the quotes off the numbers in a call's arguments, for a caller that asked for {@link
  * NumbersAsStrings}. The procedure's argument type says which strings those are, so an amount of
  * {@code "5"} becomes a number and a message of {@code "5"} stays text. The call is then the same
- * request as if it had been sent with numbers, on any interface.
+ * request as if it had been sent with numbers, on any interface. Not thread-safe.
  */
-final class QuotedArguments {
-
+public final class QuotedArguments {
+  private final Function<String, Optional<Application>> ownerOf;
   private final Map<JavaType, Map<String, JavaType>> fieldsByType = new HashMap<>();
-  private final List<JavaType> argumentsOfApplication;
-  private final byte[] unquoted;
 
-  private QuotedArguments(List<JavaType> argumentsOfApplication, Bytes json) {
-    this.argumentsOfApplication = argumentsOfApplication;
-    unquoted = json.array().clone();
+  // Of the call at hand.
+  private List<Procedure<?>> proceduresOfApplication = List.of();
+  private byte[] unquoted = new byte[0];
+
+  /** {@code ownerOf} finds a procedure's application. A call without one keeps its quotes. */
+  public QuotedArguments(Function<String, Optional<Application>> ownerOf) {
+    this.ownerOf = ownerOf;
+  }
+
+  static QuotedArguments in(Catalog catalog) {
+    List<Application> applications = catalog.applications();
+    return new QuotedArguments(
+        procedure -> {
+          String owner = catalog.ownerOf(procedure);
+          return applications.stream().filter(each -> each.name().equals(owner)).findFirst();
+        });
+  }
+
+  /** The call or the query, with numbers in place of those strings. */
+  public Request unquote(Request request) {
+    Request.Builder plain = request.toBuilder();
+    Call.Builder call =
+        request.hasQuery()
+            ? plain.getQueryBuilder().getCallBuilder()
+            : plain.getWriteBuilder().getCallBuilder();
+    Bytes arguments = unquote(call.getProcedure(), Wire.bytes(call.getArguments()));
+    call.setArguments(
+        Wire.bytes(
+            request.getWrite().getRequestId().isEmpty()
+                ? arguments
+                : QuotedNumbers.mark(arguments)));
+    return plain.build();
   }
 
   /** What is wrong with the call in any other way is left for its run to refuse. */
-  static Bytes unquote(Catalog catalog, String procedure, Bytes json) {
-    String owner = catalog.ownerOf(procedure);
-    if (owner == null) {
-      return json;
-    }
-    List<JavaType> all =
-        catalog.applications().stream()
-            .filter(application -> application.name().equals(owner))
-            .flatMap(application -> application.procedures().stream())
+  private Bytes unquote(String procedure, Bytes json) {
+    proceduresOfApplication =
+        ownerOf.apply(procedure).map(Application::procedures).orElse(List.of());
+    List<JavaType> called =
+        proceduresOfApplication.stream()
+            .filter(each -> each.name().equals(procedure))
             .map(QuotedArguments::argumentsOf)
-            .distinct()
             .toList();
-    var arguments = new QuotedArguments(all, json);
+    unquoted = json.array().clone();
     try (JsonParser in = Json.parser(json)) {
       in.nextToken();
-      arguments.walk(in, List.of(argumentsOf(catalog.procedure(procedure))));
-      return Bytes.wrap(arguments.unquoted);
+      walk(in, called);
+      return Bytes.wrap(unquoted);
     } catch (IOException | IllegalArgumentException _) {
       return json;
     }
@@ -95,7 +124,7 @@ final class QuotedArguments {
             ? type.getContentType()
             : fieldsByType.computeIfAbsent(type, QuotedArguments::fieldsOf).get(field);
     return found != null && found.isJavaLangObject() && field.equals("arguments")
-        ? argumentsOfApplication.stream()
+        ? proceduresOfApplication.stream().map(QuotedArguments::argumentsOf)
         : Stream.ofNullable(found);
   }
 

@@ -3,13 +3,22 @@ package io.tidemark.server.front.http;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.Message;
 import com.linecorp.armeria.common.AggregatedHttpResponse;
+import com.linecorp.armeria.common.CancellationException;
 import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpHeaderNames;
+import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.MediaType;
+import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.common.ResponseHeaders;
 import com.linecorp.armeria.common.ResponseHeadersBuilder;
+import com.linecorp.armeria.common.stream.ClosedStreamException;
+import com.linecorp.armeria.common.util.Exceptions;
+import com.linecorp.armeria.server.HttpStatusException;
+import com.linecorp.armeria.server.ServerErrorHandler;
+import com.linecorp.armeria.server.ServiceConfig;
+import com.linecorp.armeria.server.ServiceRequestContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -17,6 +26,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.status.ReplicaStatus;
+import io.tidemark.server.front.request.ClientErrors;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.Reply;
@@ -29,7 +39,26 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Replies and errors as HTTP responses. */
-final class Responses {
+public final class Responses {
+  /** Answers a request that the HTTP server itself would not take. */
+  public static final ServerErrorHandler TO_MALFORMED =
+      new ServerErrorHandler() {
+        @Override
+        public @Nullable HttpResponse onServiceException(
+            ServiceRequestContext context, Throwable thrown) {
+          return null;
+        }
+
+        @Override
+        public @Nullable AggregatedHttpResponse onProtocolViolation(
+            ServiceConfig config,
+            @Nullable RequestHeaders headers,
+            HttpStatus status,
+            @Nullable String description,
+            @Nullable Throwable cause) {
+          return status.equals(HttpStatus.BAD_REQUEST) ? malformed(description) : null;
+        }
+      };
 
   private Responses() {}
 
@@ -37,6 +66,10 @@ final class Responses {
   static HttpResponse success(Reply reply) {
     var field = Reply.getDescriptor().findFieldByNumber(reply.getResultCase().getNumber());
     return HttpResponse.of(headers(HttpStatus.OK).build(), line((Message) reply.getField(field)));
+  }
+
+  static HttpResponse success(ObjectNode body, int aboutBytes) {
+    return HttpResponse.of(headers(HttpStatus.OK).build(), line(body, aboutBytes));
   }
 
   /** The reply to a get of one key. A bare value has no JSON around it. */
@@ -67,11 +100,31 @@ final class Responses {
     return json(headers(error), errorBody(error));
   }
 
+  /** The error as the answer to a request with this method. */
+  public static HttpResponse error(HttpMethod method, TidemarkException error) {
+    return method == HttpMethod.GET ? error(error) : json(headers(error), writeErrorBody(error));
+  }
+
+  /** Answers a request that failed before it reached an operation, unless its client is gone. */
+  public static @Nullable HttpResponse toThrown(ServiceRequestContext context, Throwable thrown) {
+    return switch (Exceptions.peel(thrown)) {
+      case TidemarkException error -> error(context.method(), error);
+      case HttpStatusException status when status.getCause() != null ->
+          toThrown(context, status.getCause());
+      case ClosedStreamException _, CancellationException _, HttpStatusException _ -> null;
+      case Throwable unexpected -> error(context.method(), ClientErrors.explain(unexpected));
+    };
+  }
+
+  /** Ends a stream of lines with its reason. */
+  public static HttpData lastLine(TidemarkException error) {
+    return line(errorBody(error));
+  }
+
   /** An error on a write, which always says whether the write may still take effect. */
-  static HttpResponse writeError(TidemarkException error) {
-    ObjectNode body = errorBody(error);
-    body.put("outcome", error.code() == ErrorCode.UNKNOWN ? "unknown" : "refused");
-    return json(headers(error), body);
+  static ObjectNode writeErrorBody(TidemarkException error) {
+    return errorBody(error)
+        .put("outcome", error.code() == ErrorCode.UNKNOWN ? "unknown" : "refused");
   }
 
   /** An error on a status question, with what this node last knew in place of a guess. */
@@ -85,8 +138,7 @@ final class Responses {
     return json(headers(error), body);
   }
 
-  /** The answer to a request that the HTTP server itself would not take. */
-  static AggregatedHttpResponse malformed(@Nullable String reason) {
+  private static AggregatedHttpResponse malformed(@Nullable String reason) {
     String message =
         Objects.requireNonNullElse(reason, "malformed request")
             + "; write % as %25, and give a key with control characters or .. with keys=base64";
@@ -94,7 +146,7 @@ final class Responses {
     return AggregatedHttpResponse.of(headers(HttpStatus.BAD_REQUEST).build(), line(body));
   }
 
-  static ObjectNode errorBody(TidemarkException error) {
+  private static ObjectNode errorBody(TidemarkException error) {
     ObjectNode body = Json.MAPPER.createObjectNode();
     body.put("error", error.code().name()).put("message", error.getMessage());
     body.put("retryable", error.code().retryable());

@@ -5,7 +5,6 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.flow.Gate;
-import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The origin of a single request: a unary gRPC call or an HTTP request. */
 public final class SingleRequest extends ReplyChannel {
   /** Without a majority a write stays Pending, and its caller is then told no more than that. */
-  private static final Duration WRITE_DEADLINE = Duration.ofSeconds(10);
+  static final Duration WRITE_DEADLINE = Duration.ofSeconds(10);
 
   private final CallContext callContext;
   private final CompletableFuture<Reply> answer = new CompletableFuture<>();
@@ -114,7 +113,15 @@ public final class SingleRequest extends ReplyChannel {
   }
 
   private void giveUp() {
-    TxId id = issued;
+    Reply reply = ClientErrors.reply(0, notFinal(issued));
+    if (held != null) {
+      held.release(reply);
+    }
+    answer.complete(reply);
+  }
+
+  /** What a write is told at its deadline, with its ID if it has one. */
+  static TidemarkException notFinal(@Nullable TxId id) {
     String message =
         "the write is not final after %d s and may still take effect; %s"
             .formatted(
@@ -124,11 +131,6 @@ public final class SingleRequest extends ReplyChannel {
                     : "ask for the status of "
                         + id
                         + ", or send it again with the same request ID");
-    var unknown = new TidemarkException(ErrorCode.UNKNOWN, message, Duration.ZERO, id);
-    Reply reply = Reply.newBuilder().setFailure(Wire.failure(unknown)).build();
-    if (held != null) {
-      held.release(reply);
-    }
-    answer.complete(reply);
+    return new TidemarkException(ErrorCode.UNKNOWN, message, Duration.ZERO, id);
   }
 }

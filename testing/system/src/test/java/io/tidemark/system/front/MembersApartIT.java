@@ -105,6 +105,7 @@ class MembersApartIT {
           "GET /v1/receipt-policy",
           "GET /v1/tree",
           "POST /v1/notarise note",
+          "POST /v1/calls {\"calls\": []}",
           "GET /v1/feed/page",
           "GET /v1/ledger/events/page",
           "GET /v1/status",
