@@ -111,7 +111,8 @@ public final class JsonDocument {
     return start(token);
   }
 
-  boolean hasText(int token, byte[] text) {
+  /** Whether a scalar's text is these bytes of UTF-8. */
+  public boolean hasText(int token, byte[] text) {
     return Arrays.equals(unescaped, start(token), end(token), text, 0, text.length);
   }
 }

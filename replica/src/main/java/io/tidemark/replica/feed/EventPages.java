@@ -27,7 +27,7 @@ import java.util.Set;
 /** The pages of one application's events, as one reader may see them. */
 final class EventPages implements FeedPages<EventPage> {
   private static final Comparator<LoggedEvent> LOG_ORDER =
-      Comparator.comparing(LoggedEvent::row, LoggedRow.LOG_ORDER);
+      (one, other) -> LoggedRow.LOG_ORDER.compare(one.row(), other.row());
 
   private final String application;
   private final FeedHost host;

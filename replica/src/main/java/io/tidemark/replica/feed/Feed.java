@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 public final class Feed<P extends Message> {
   private static final long HEARTBEAT_NANOS = CommittedTail.HEARTBEAT.toNanos();
 
+  /** A slow rule must not keep a feed silent, so no page takes up a further span after this. */
+  private static final long LONGEST_GATHERING_NANOS = HEARTBEAT_NANOS / 4;
+
   /** How soon a feed that is stuck or paused looks again. */
   private static final Duration RETRY = Duration.ofMillis(20);
 
@@ -236,10 +239,12 @@ public final class Feed<P extends Message> {
       }
       Viewer.Sight sight = viewer.lookAt(found.spans(), access, access.watermark().seqno());
       FeedPosition through = after;
+      long startNanos = host.nanoTime();
       for (DecodedSpan span : found.spans()) {
         through = pages.add(span, through, sight, access);
         if (pages.bytes() >= FeedPages.PAGE_BYTES
-            || through.passedSeqno() < span.through().seqno()) {
+            || through.passedSeqno() < span.through().seqno()
+            || host.nanoTime() - startNanos >= LONGEST_GATHERING_NANOS) {
           break;
         }
       }

@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Finds a feed's next spans: in the shared tail, else in this node's log, else in the archive. */
 final class FeedLog {
@@ -34,11 +33,22 @@ final class FeedLog {
   /** Consecutive spans, and the watermark from before they were read. */
   record Found(Origin origin, List<DecodedSpan> spans, TxId committed) {}
 
+  /**
+   * A page behind the tail asks its rules about every owner afresh, which can cost more than a span
+   * does. With one span for each page, feeds that had fallen behind a busy node never caught up.
+   */
+  private static final int MOST_SPANS_AT_ONCE = 8;
+
   private final ReplicaService replica;
   private final CommittedTail tail;
   private final FeedHost host;
   private final boolean archiveOnly;
   private volatile boolean closed;
+
+  /** It grows while the feed uses all that it is given, and shrinks when its pages fill sooner. */
+  private int spansAtOnce = 1;
+
+  private long replayedThroughSeqno = Long.MAX_VALUE;
 
   FeedLog(ReplicaService replica, CommittedTail tail, FeedHost host, boolean archiveOnly) {
     this.replica = replica;
@@ -106,8 +116,15 @@ final class FeedLog {
         };
     return archiveOnly || after.passedSeqno() < host.logAtHand().base().seqno()
         ? archived.get()
-        : orElse(
-            () -> ownRead(after, status -> tail.replay(after, selection, status)), use, archived);
+        : orElse(() -> ownRead(after, status -> replay(after, selection, status)), use, archived);
+  }
+
+  private List<DecodedSpan> replay(FeedPosition after, Selection selection, ReplicaStatus status) {
+    boolean usedAll = after.passedSeqno() >= replayedThroughSeqno;
+    spansAtOnce = Math.clamp(usedAll ? 2L * spansAtOnce : spansAtOnce / 2, 1, MOST_SPANS_AT_ONCE);
+    List<DecodedSpan> spans = tail.replay(after, selection, status, spansAtOnce);
+    replayedThroughSeqno = spans.isEmpty() ? Long.MAX_VALUE : spans.getLast().through().seqno();
+    return spans;
   }
 
   /**
@@ -168,11 +185,9 @@ final class FeedLog {
     }
   }
 
-  private Found ownRead(FeedPosition after, Function<ReplicaStatus, @Nullable DecodedSpan> read) {
+  private Found ownRead(FeedPosition after, Function<ReplicaStatus, List<DecodedSpan>> read) {
     ReplicaStatus status = replica.replicaStatus();
     requireServing(after, status);
-    DecodedSpan span = read.apply(status);
-    return unlessPaused(
-        new Found(Origin.OWN_READ, span == null ? List.of() : List.of(span), status.committed()));
+    return unlessPaused(new Found(Origin.OWN_READ, read.apply(status), status.committed()));
   }
 }

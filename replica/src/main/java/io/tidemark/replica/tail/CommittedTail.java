@@ -88,23 +88,52 @@ public final class CommittedTail {
   }
 
   /**
-   * For a reader that is behind: the next span of this node's log, which may start before the
-   * place. It reads the disk on the caller's thread, unless another such reader just has.
+   * For a reader that is behind: the next spans of this node's log, of which the first may start
+   * before the place. If another such reader has just decoded some, it gets all of those and no
+   * more, and so joins that one. Otherwise it reads up to {@code mostSpans} on the caller's thread.
    */
-  public @Nullable DecodedSpan replay(
-      FeedPosition position, Selection wanted, ReplicaStatus status) {
-    DecodedSpan span = replayed.after(position.passedSeqno(), wanted);
-    if (span == null) {
-      span = readFrom(log, position, wanted, status);
-      if (span != null) {
-        replayed.add(span);
-      }
+  public List<DecodedSpan> replay(
+      FeedPosition position, Selection wanted, ReplicaStatus status, int mostSpans) {
+    List<DecodedSpan> found = replayed.after(position.passedSeqno(), wanted);
+    if (!found.isEmpty()) {
+      return found;
     }
-    return span;
+    List<DecodedSpan> read = new ArrayList<>();
+    long bytes = 0;
+    for (FeedPosition reached = position; bytes < (long) mostSpans * DecodedSpan.BYTES; ) {
+      DecodedSpan span = readAhead(reached, wanted, status, read.isEmpty());
+      if (span == null) {
+        break;
+      }
+      replayed.add(span);
+      read.add(span);
+      bytes += Math.max(span.logBytes(), DecodedSpan.BYTES);
+      reached = FeedPosition.after(span.through());
+    }
+    return read;
   }
 
-  /** The next span of any log, such as the archive's, or null if it has nothing committed there. */
-  public @Nullable DecodedSpan readFrom(
+  /** A reader is given all that precedes a hole or damage before it is told of that. */
+  private @Nullable DecodedSpan readAhead(
+      FeedPosition position, Selection wanted, ReplicaStatus status, boolean isFirst) {
+    try {
+      return readSpan(log, position, wanted, status);
+    } catch (RuntimeException unreadable) {
+      if (isFirst) {
+        throw unreadable;
+      }
+      return null;
+    }
+  }
+
+  /** The next span of any log, such as the archive's, or none if it has nothing committed there. */
+  public List<DecodedSpan> readFrom(
+      LogReader source, FeedPosition position, Selection wanted, ReplicaStatus status) {
+    DecodedSpan span = readSpan(source, position, wanted, status);
+    return span == null ? List.of() : List.of(span);
+  }
+
+  private @Nullable DecodedSpan readSpan(
       LogReader source, FeedPosition position, Selection wanted, ReplicaStatus status) {
     return DecodedSpan.read(source, position.passedSeqno(), status, wanted, owners());
   }
@@ -164,7 +193,7 @@ public final class CommittedTail {
     }
     List<TxBatch> inMemory = queuedAfter(from.passedSeqno());
     return inMemory.isEmpty()
-        ? readFrom(log, from, selection, status)
+        ? readSpan(log, from, selection, status)
         : DecodedSpan.of(inMemory, from.passedSeqno(), status, selection, owners());
   }
 

@@ -1,8 +1,11 @@
 package io.tidemark.replica.tail;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.CharMatcher;
+import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.json.WrittenJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -12,6 +15,8 @@ import java.util.List;
 /** Keeps an application's fields from hiding those that the node adds to an event. */
 final class EventFields {
   private static final List<String> NODES = List.of("type", "txid", "cursor");
+  private static final byte[][] NODES_IN_ASCII =
+      NODES.stream().map(name -> name.getBytes(US_ASCII)).toArray(byte[][]::new);
   private static final CharMatcher UNDERSCORE = CharMatcher.is('_');
 
   private EventFields() {}
@@ -21,6 +26,9 @@ final class EventFields {
    * {@code type_} get one more too. Failing instead would let one row stop a stream for good.
    */
   static byte[] renamed(byte[] object) {
+    if (isHarmless(JsonDocument.scan(object))) {
+      return object;
+    }
     List<Integer> starts = new ArrayList<>();
     boolean hasNodesName = false;
     try (JsonParser in = WrittenJson.tokensOf(object)) {
@@ -37,6 +45,22 @@ final class EventFields {
       throw new IllegalArgumentException("an event's fields are not sound JSON", e);
     }
     return hasNodesName ? withUnderscores(object, starts) : object;
+  }
+
+  /** Spares nearly all events the full parser, which takes twice as long as writing them. */
+  private static boolean isHarmless(JsonDocument object) {
+    if (!object.hasTokens()) {
+      return false;
+    }
+    int end = object.next(JsonDocument.ROOT);
+    for (int name = JsonDocument.ROOT + 1; name < end; name = object.next(name + 1)) {
+      for (byte[] nodes : NODES_IN_ASCII) {
+        if (object.hasText(name, nodes)) {
+          return false;
+        }
+      }
+    }
+    return true;
   }
 
   /** Takes the offsets of the opening quotes of names that have no quote in them. */

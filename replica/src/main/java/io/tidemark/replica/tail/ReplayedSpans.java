@@ -1,7 +1,9 @@
 package io.tidemark.replica.tail;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +12,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplayedSpans {
   private static final int MOST_SPANS = 64;
-  private static final long MOST_BYTES = 8L * DecodedSpan.BYTES;
+  private static final long MOST_BYTES = 24L * DecodedSpan.BYTES;
 
   private final Deque<DecodedSpan> spans = new ArrayDeque<>();
   private long bytes;
 
+  /** All that follow a sequence number without a gap. Each may start before the last one's end. */
+  synchronized List<DecodedSpan> after(long seqno, Selection wanted) {
+    List<DecodedSpan> chain = new ArrayList<>();
+    for (DecodedSpan span = next(seqno, wanted);
+        span != null;
+        span = next(span.through().seqno(), wanted)) {
+      chain.add(span);
+    }
+    return chain;
+  }
+
   /** Of those that have the next transaction, the one that ends last, so that readers converge. */
-  synchronized @Nullable DecodedSpan after(long seqno, Selection wanted) {
+  private @Nullable DecodedSpan next(long seqno, Selection wanted) {
     DecodedSpan best = null;
     for (DecodedSpan span : spans) {
       if (span.afterSeqno() <= seqno

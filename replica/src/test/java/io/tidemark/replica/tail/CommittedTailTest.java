@@ -147,10 +147,39 @@ class CommittedTailTest {
     FeedPosition first = commit(PAYMENTS, "north/south/1");
     ReplicaStatus status = status(commit(PAYMENTS, "north/south/2").id());
 
-    assertThat(tail.replay(START, WANTED, status))
-        .isNotNull()
-        .isSameAs(tail.replay(first, WANTED, status));
+    assertThat(tail.replay(START, WANTED, status, 1))
+        .hasSize(1)
+        .isEqualTo(tail.replay(first, WANTED, status, 1));
     assertThat(log.reads).isOne();
+  }
+
+  @Test
+  void aReaderThatIsBehindTakesSeveralSpansAndThoseAfterItJoinIt() {
+    log.entriesInRead = 1;
+    FeedPosition first = commit(PAYMENTS, "north/south/first");
+    for (int i = 0; i < 9; i++) {
+      var _ = commit(PAYMENTS, "north/south/" + i);
+    }
+    ReplicaStatus status = status(new TxId(1, 10));
+
+    List<DecodedSpan> ahead = tail.replay(START, WANTED, status, 4);
+
+    assertThat(ahead).map(span -> span.through().seqno()).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(tail.replay(START, WANTED, status, 1)).isEqualTo(ahead);
+    assertThat(tail.replay(first, WANTED, status, 8)).isEqualTo(ahead.subList(1, 4));
+    assertThat(log.reads).isEqualTo(4);
+  }
+
+  @Test
+  void aReaderGetsAllThatPrecedesDamageBeforeItFails() {
+    log.entriesInRead = 1;
+    log.damagedSeqno = 3;
+    var _ = commit(PAYMENTS, "north/south/1");
+    FeedPosition second = commit(PAYMENTS, "north/south/2");
+    ReplicaStatus status = status(commit(PAYMENTS, "north/south/3").id());
+
+    assertThat(tail.replay(START, WANTED, status, 8)).hasSize(2);
+    assertThatThrownBy(() -> tail.replay(second, WANTED, status, 8)).hasMessage("damaged");
   }
 
   @Test
@@ -274,6 +303,8 @@ class CommittedTailTest {
     final List<LogEntry> entries = new ArrayList<>();
     int reads;
     boolean trimmed;
+    int entriesInRead = Integer.MAX_VALUE;
+    long damagedSeqno;
 
     void append(long term, Table table, String... keys) {
       var batch = new BatchWriter();
@@ -298,8 +329,11 @@ class CommittedTailTest {
       if (trimmed) {
         throw new TrimmedException(seqno, entries.getLast().lastId());
       }
+      if (seqno + 1 == damagedSeqno) {
+        throw new IllegalStateException("damaged");
+      }
       reads++;
-      return entries.subList((int) seqno, entries.size());
+      return entries.stream().skip(seqno).limit(entriesInRead).toList();
     }
 
     @Override

@@ -60,6 +60,32 @@ class FeedsTest {
   }
 
   @Test
+  void aFeedThatIsFarBehindPassesManyMegabytesOfOthersRowsWithEachPage() {
+    Node leader = cluster.leaders().getLast();
+    List<Post.Edit> megabyte =
+        IntStream.range(0, 4)
+            .mapToObj(slot -> new Post.Edit(false, "ann/ann/" + slot, "999999999;", 25_000))
+            .toList();
+    for (int written = 0; written < 23; written++) {
+      var committed =
+          UnjudgedWrite.commit(leader, Request.of(Readers.MEMBERS.getFirst(), Post.call(megabyte)));
+      assertThat(world.runUntil(committed::isDone, ofSeconds(5))).isTrue();
+    }
+    TxId end = leader.replicaStatus().committed();
+    world.run(ofSeconds(1));
+    var line = new FeedLine(cluster, leader, readers.certificateOf(Readers.MEMBERS.getLast()));
+    var request = FeedRequest.newBuilder().setAfter(Wire.version(TxId.ZERO)).build();
+    Feed<FeedPage> feed = readers.choresOf(leader).feeds().changes(request, line);
+
+    int pages = 1;
+    while (nextPlaceOf(feed).compareTo(end) < 0) {
+      pages++;
+    }
+
+    assertThat(pages).isBetween(3, 7);
+  }
+
+  @Test
   void aSurvivorThatIsRestartedGivesItsAdministratorTheCommittedLogAndNoMore() {
     TxId id = commitAndRestartAlone();
 
