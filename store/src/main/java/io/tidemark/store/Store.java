@@ -244,9 +244,6 @@ public final class Store {
     long drained = drained().seqno();
     window.release(drained, limits.sparedBytes());
     releasedSeqno = drained;
-    long bytes = window.bytesAbove(drained);
-    if (bytes != windowBytes) { // It seldom changes, and writing it takes a fence.
-      windowBytes = bytes;
-    }
+    windowBytes = window.bytesAbove(drained);
   }
 }

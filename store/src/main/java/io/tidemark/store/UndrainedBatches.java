@@ -3,6 +3,7 @@ package io.tidemark.store;
 import com.google.common.collect.Lists;
 import io.tidemark.api.Check;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.engine.Engine;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,8 +36,8 @@ final class UndrainedBatches {
 
   void add(TxBatch batch) {
     pending.add(new Pending(batch, addedBytes));
-    addedBytes += sizeOf(batch);
-    bytes.addAndGet(sizeOf(batch));
+    addedBytes += ownBytesOf(batch);
+    bytes.addAndGet(ownBytesOf(batch));
   }
 
   void commit(long seqno, List<CommitQueue> followers) {
@@ -77,10 +78,11 @@ final class UndrainedBatches {
       }
     }
     engine.apply(slice);
+    long freedBytes = 0;
     for (int i = 0; i < slice.size(); i++) {
-      committed.remove();
+      freedBytes += ownBytesOf(committed.remove());
     }
-    bytes.addAndGet(-sliceBytes);
+    bytes.addAndGet(-freedBytes);
     return sliceBytes >= SLICE_BYTES && !committed.isEmpty();
   }
 
@@ -94,6 +96,11 @@ final class UndrainedBatches {
         seqno,
         pending.size());
     return found >= 0 ? found : pending.size();
+  }
+
+  /** The window counts the payloads whose appended rows it lists. */
+  private static long ownBytesOf(TxBatch batch) {
+    return AppendFinder.rowsOf(batch).count() > 0 ? BATCH_OVERHEAD_BYTES : sizeOf(batch);
   }
 
   static long sizeOf(TxBatch batch) {

@@ -10,10 +10,10 @@ import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.TrimmedException;
 import io.tidemark.replica.Batches;
-import io.tidemark.store.data.AppendedSlice;
+import io.tidemark.store.data.Appends;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
-import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.engine.AppendedRows;
@@ -89,7 +89,7 @@ public final class CommittedRows implements RowSource {
 
   private AppendedRows fromLog(long after, long through) {
     List<AppendedRows.Appended> rows = new ArrayList<>();
-    var finder = new AppendFinder();
+    var key = new ByteSlice();
     long reached = after;
     int bytes = (int) Math.min(MOST_BYTES, (through - after) * LOG_BYTES_PER_TRANSACTION);
     for (LogEntry entry : log.read(after, bytes)) {
@@ -97,11 +97,11 @@ public final class CommittedRows implements RowSource {
       if (reached == through || terms.termAt(entry.lastSeqno()) != entry.term()) {
         break;
       }
-      for (AppendedSlice row : finder.rowsOf(Batches.of(entry))) {
-        if (row.seqno() > reached && row.seqno() <= through) {
-          var value = new Versioned(entry.term(), row.seqno(), row.copyValue());
-          rows.add(new AppendedRows.Appended(row.storedKey(), value));
-        }
+      Appends listed = AppendFinder.rowsOf(Batches.of(entry));
+      for (int row = listed.firstAbove(reached), end = listed.firstAbove(through);
+          row < end;
+          row++) {
+        rows.add(new AppendedRows.Appended(listed.key(row, key).toArray(), listed.version(row)));
       }
       reached = Math.min(through, entry.lastSeqno());
     }

@@ -2,7 +2,6 @@ package io.tidemark.store.data;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * io.tidemark.store.data.batch.BatchWriter} sealed them. An empty payload stands for transactions
  * that wrote nothing.
  *
- * @param appended its record rows, once an {@link io.tidemark.store.data.batch.AppendFinder} has
- *     found them
+ * @param appended its record rows, once they are listed. Ask {@link
+ *     io.tidemark.store.data.batch.AppendFinder}
  */
 @SuppressWarnings("ArrayRecordComponent") // Shared with the log uncopied, and never compared.
 public record TxBatch(
@@ -20,7 +19,7 @@ public record TxBatch(
     long firstSeqno,
     int count,
     byte[] payload,
-    AtomicReference<@Nullable List<AppendedSlice>> appended) {
+    AtomicReference<@Nullable Appends> appended) {
   private static final byte[] NO_WRITES = new byte[0];
 
   public TxBatch {

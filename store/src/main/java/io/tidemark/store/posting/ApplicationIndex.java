@@ -6,7 +6,8 @@ import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.TablePast;
-import io.tidemark.store.data.AppendedSlice;
+import io.tidemark.store.data.Appends;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
@@ -93,22 +94,24 @@ final class ApplicationIndex implements AutoCloseable {
 
   /** Adds what is new in these batches, as far as they follow without a gap. */
   void add(List<TxBatch> batches) throws IOException {
-    var finder = new AppendFinder();
     for (TxBatch batch : batches) {
       if (batch.firstSeqno() <= examined + 1 && batch.lastSeqno() > examined) {
-        add(finder.rowsOf(batch), batch.term());
+        add(AppendFinder.rowsOf(batch));
         finishThrough(batch.lastSeqno());
       }
     }
     runs.open.mark();
   }
 
-  private void add(List<AppendedSlice> rows, long term) {
+  private void add(Appends rows) {
     OpenRun open = runs.open;
-    for (AppendedSlice row : rows) {
-      Table table = row.seqno() > examined ? tableOf(row.storedKey()) : null;
+    var slice = new ByteSlice();
+    for (int row = rows.firstAbove(examined); row < rows.count(); row++) {
+      byte[] key = rows.key(row, slice).toArray();
+      Table table = tableOf(key);
       if (table != null) {
-        open.add(table, Space.userKey(row.storedKey()), Bytes.wrap(row.copyValue()), term);
+        open.add(
+            table, Space.userKey(key), Bytes.wrap(rows.value(row, slice).toArray()), rows.term());
       }
     }
   }

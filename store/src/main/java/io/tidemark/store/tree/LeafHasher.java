@@ -3,7 +3,7 @@ package io.tidemark.store.tree;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.receipt.MerkleHashes;
 import io.tidemark.api.receipt.RowProof;
-import io.tidemark.store.data.AppendedSlice;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.AppendedRows;
 import java.nio.ByteBuffer;
@@ -43,17 +43,17 @@ final class LeafHasher {
   }
 
   /** Writes the hash of the row's leaf. */
-  void hash(AppendedSlice row, long term, byte[] target) {
-    byte[] key = row.storedKey();
-    if (leaf.capacity() < FIXED_BYTES + key.length + row.valueLength()) {
-      leaf = ByteBuffer.allocate(2 * (FIXED_BYTES + key.length + row.valueLength()));
+  void hash(ByteSlice key, ByteSlice value, long term, long place, byte[] target) {
+    if (leaf.capacity() < FIXED_BYTES + key.length() + value.length()) {
+      leaf = ByteBuffer.allocate(2 * (FIXED_BYTES + key.length() + value.length()));
     }
-    termAndPlace.putLong(0, term).putLong(Long.BYTES, Tile.placeOf(key));
+    termAndPlace.putLong(0, term).putLong(Long.BYTES, place);
     // A stored key is a family's byte, the table's name, a zero and the user's key.
-    int prefix = Space.prefixLength(key, 0);
-    leaf.position(1 + SALT).put(key, 1, prefix - 1).putLong(term).putInt(key.length - prefix);
-    leaf.put(key, prefix, key.length - prefix);
-    leaf.put(row.valueArray(), row.valueOffset(), row.valueLength());
+    int prefix = Space.prefixLength(key.array(), key.offset());
+    leaf.position(1 + SALT).put(key.array(), key.offset() + 1, prefix - 1);
+    leaf.putLong(term).putInt(key.length() - prefix);
+    leaf.put(key.array(), key.offset() + prefix, key.length() - prefix);
+    leaf.put(value.array(), value.offset(), value.length());
     try {
       aes.update(termAndPlace.array(), 0, SALT, leaf.array(), 1);
       sha256.update(leaf.array(), 0, leaf.position());
@@ -65,8 +65,8 @@ final class LeafHasher {
 
   Bytes hash(AppendedRows.Appended row) {
     byte[] hash = new byte[HASH];
-    byte[] value = row.stored().value();
-    hash(new AppendedSlice(row.key(), value, 0, value.length), row.stored().term(), hash);
+    ByteSlice value = ByteSlice.of(row.stored().value());
+    hash(ByteSlice.of(row.key()), value, row.stored().term(), Tile.placeOf(row.key()), hash);
     return Bytes.wrap(hash);
   }
 

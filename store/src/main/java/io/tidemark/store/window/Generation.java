@@ -1,6 +1,7 @@
 package io.tidemark.store.window;
 
-import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
+import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.VersionSlice;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * the older ones. One thread appends, and any thread reads without a lock. Keys with one hash share
  * a chain, so only readers compare keys, and the writer never waits for an old version's memory.
  *
+ * <p>Appended rows are not in that table, and are not copied. Each key names its transaction, so a
+ * reader finds it in the {@link AppendLists}. A batch is listed in the generation in which it ends,
+ * so its rows may lie below {@link #firstSeqno}.
+ *
  * <p>The writer keeps no key order, because most tables are never scanned. The first scan of a
  * table sorts that table's keys, and each later scan adds the keys written since. Once most of
  * those are drained, a scan sorts the rest afresh, so a queue's head does not lie behind all its
@@ -42,8 +47,15 @@ final class Generation {
   /** Passing over a key in a scan costs about as much as looking at this many writes. */
   private static final int WRITES_PER_KEY = 64;
 
+  /** It holds on to this many bytes of batches for each write that it has room for. */
+  private static final int HELD_BYTES_PER_WRITE = 64;
+
   private final long firstSeqno;
   private final Arena arena = new Arena();
+  private final AppendLists appended = new AppendLists();
+
+  /** Where the last listed batch ends. */
+  private volatile long listedSeqno;
 
   /** A key's hash above the address of its newest version; zero if free. At most half are used. */
   private final long[] slots;
@@ -76,17 +88,31 @@ final class Generation {
   }
 
   long lastSeqno() {
-    return arena.seqno(writes[size.getAcquire() - 1]);
+    int count = size.getAcquire();
+    return Math.max(listedSeqno, count == 0 ? firstSeqno : arena.seqno(writes[count - 1]));
   }
 
   boolean isFull() {
-    return size.getPlain() == writes.length || arena.isFull();
+    return size.getPlain() == writes.length
+        || arena.isFull()
+        || appended.heldBytes() >= (long) writes.length * HELD_BYTES_PER_WRITE;
   }
 
   long allocatedBytes() {
     return arena.allocatedBytes()
+        + appended.heldBytes()
         + (long) (slots.length + filter.length) * Long.BYTES
         + (long) writes.length * Integer.BYTES;
+  }
+
+  AppendLists appended() {
+    return appended;
+  }
+
+  /** Takes the rows of a batch that ends at this sequence number. */
+  void list(Appends rows, long lastSeqno) {
+    appended.add(rows);
+    listedSeqno = lastSeqno;
   }
 
   /** Copies a write, and returns its address. No look-up finds it until it is linked. */
@@ -314,16 +340,18 @@ final class Generation {
     private final long since;
     private final NavigableSet<byte[]> keys = new ConcurrentSkipListSet<>(Arrays::compareUnsigned);
 
-    /** For each key in the order added, the address of the write that added it. */
-    private int[] added = {};
+    /** For each key in the order added, the sequence number of the write that added it. */
+    private long[] added = {};
 
     private int count;
     private int writesSeen;
+    private int listsSeen;
 
     SortedKeys(Spans table, long since) {
       this.table = table;
       this.since = since;
       this.writesSeen = writesThrough(since);
+      this.listsSeen = Math.max(0, appended.countThrough(since) - 1);
     }
 
     NavigableSet<byte[]> catchUp() {
@@ -331,12 +359,28 @@ final class Generation {
         int address = writes[writesSeen];
         if (arena.hasKeyIn(address, table)
             && !(arena.repeatsKey(address) && arena.seqno(arena.previous(address)) > since)) {
-          keys.add(arena.key(address));
-          added = Ints.ensureCapacity(added, count + 1, count + 16);
-          added[count++] = address;
+          add(arena.key(address), arena.seqno(address));
         }
       }
+      for (int end = table.touchesRecord() ? appended.count() : 0; listsSeen < end; listsSeen++) {
+        addAll(appended.get(listsSeen));
+      }
       return keys;
+    }
+
+    private void addAll(Appends rows) {
+      var key = new ByteSlice();
+      for (int row = rows.firstAbove(since); row < rows.count(); row++) {
+        if (table.contains(rows.key(row, key))) {
+          add(key.toArray(), rows.seqno(row));
+        }
+      }
+    }
+
+    private void add(byte[] key, long seqno) {
+      keys.add(key);
+      added = Longs.ensureCapacity(added, count + 1, count + 16);
+      added[count++] = seqno;
     }
 
     /** Whether enough keys were added up to a sequence number to pay for sorting the others. */
@@ -347,7 +391,7 @@ final class Generation {
     }
 
     private boolean wereAddedBy(int howMany, long seqno) {
-      return howMany <= count && arena.seqno(added[howMany - 1]) <= seqno;
+      return howMany <= count && added[howMany - 1] <= seqno;
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.store.window;
 
+import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.Family;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -14,10 +16,12 @@ public final class Spans {
   private final byte[][] edges;
 
   private final SpaceFilter spaces;
+  private final boolean touchesRecord;
 
   private Spans(byte[][] edges, SpaceFilter spaces) {
     this.spaces = spaces;
     this.edges = edges;
+    this.touchesRecord = Arrays.stream(edges).anyMatch(edge -> edge[0] == Family.RECORD.code());
   }
 
   public static Spans of(Collection<Span> spans) {
@@ -45,6 +49,15 @@ public final class Spans {
 
   public boolean contains(byte[] key) {
     return contains(key, 0, key.length);
+  }
+
+  /** Whether any of them is in a table of the record. */
+  boolean touchesRecord() {
+    return touchesRecord;
+  }
+
+  boolean contains(ByteSlice key) {
+    return contains(key.array(), key.offset(), key.length());
   }
 
   boolean contains(byte[] bytes, int offset, int length) {

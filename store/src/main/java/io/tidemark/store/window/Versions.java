@@ -2,7 +2,9 @@ package io.tidemark.store.window;
 
 import com.google.common.collect.Iterators;
 import io.tidemark.api.Order;
+import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
@@ -106,6 +108,28 @@ final class Versions {
    * @param needed generations that end at or below this sequence number are not searched
    */
   @Nullable Versioned find(StoredKey key, long needed, long after, long upTo) {
+    Versioned written = findWritten(key, needed, after, upTo);
+    return written != null || key.bytes()[0] != Family.RECORD.code()
+        ? written
+        : findAppended(ByteSlice.of(key.bytes()), Math.max(needed, after), upTo);
+  }
+
+  /** The row with this key, if it was appended above {@code after} and up to {@code upTo}. */
+  @Nullable Versioned findAppended(ByteSlice key, long after, long upTo) {
+    long seqno = Appends.seqnoOf(key);
+    if (seqno > after && seqno <= upTo) {
+      for (Slice slice : slices) {
+        AppendLists lists = slice.generation.appended();
+        int through = seqno <= slice.limit ? lists.countThrough(seqno) : 0;
+        if (through > 0) {
+          return lists.get(through - 1).find(key);
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Versioned findWritten(StoredKey key, long needed, long after, long upTo) {
     for (Slice slice : slices) {
       Generation generation = slice.generation;
       if (generation.firstSeqno() <= upTo) {
@@ -165,9 +189,10 @@ final class Versions {
     return sum;
   }
 
-  byte @Nullable [] anyWritten(Spans spans, long after, long upTo) {
+  byte @Nullable [] anyWritten(@Nullable Appends open, Spans spans, long after, long upTo) {
     List<byte[]> found = new ArrayList<>(1);
     forEachWritten(
+        open,
         spans,
         after,
         upTo,
@@ -178,12 +203,42 @@ final class Versions {
     return found.isEmpty() ? null : found.getFirst();
   }
 
-  void forEachWritten(Spans spans, long after, long upTo, Window.Visitor visitor) {
+  /** Shows the writes newest first. They include the rows that an open batch has appended. */
+  void forEachWritten(
+      @Nullable Appends open, Spans spans, long after, long upTo, Window.Visitor visitor) {
+    if (!spans.touchesRecord()) {
+      var _ = forEachInTables(spans, after, upTo, visitor);
+      return;
+    }
+    var walk = new AppendWalk(appendsBetween(open, after, upTo), spans, upTo, visitor);
+    var _ = forEachInTables(spans, after, upTo, walk) && walk.visitAbove(after);
+  }
+
+  private boolean forEachInTables(Spans spans, long after, long upTo, Window.Visitor visitor) {
     for (Slice slice : slices) {
       if (!slice.generation.forEachWritten(spans, after, Math.min(upTo, slice.limit), visitor)) {
-        return;
+        return false;
       }
     }
+    return true;
+  }
+
+  /** At least the batches with a row above {@code after} and up to {@code upTo}, newest first. */
+  private List<Appends> appendsBetween(@Nullable Appends open, long after, long upTo) {
+    List<Appends> found = new ArrayList<>();
+    if (open != null) {
+      found.add(open);
+    }
+    for (Slice slice : slices) {
+      AppendLists lists = slice.generation.appended();
+      for (int i = lists.countThrough(Math.min(upTo, slice.limit)) - 1; i >= 0; i--) {
+        found.add(lists.get(i));
+        if (lists.get(i).seqno(0) <= after) {
+          return found;
+        }
+      }
+    }
+    return found;
   }
 
   void forEachRevision(StoredKey key, long after, long upTo, Predicate<Revision> wanted) {
@@ -192,13 +247,18 @@ final class Versions {
         return;
       }
     }
+    Versioned appended = findAppended(ByteSlice.of(key.bytes()), after, upTo);
+    if (appended != null) {
+      var _ = wanted.test(new Revision(appended.version(), appended.bytes()));
+    }
   }
 
   Iterator<byte[]> keys(Span span, Order order, long after, long upTo) {
     Space space = span.space();
     List<Iterator<byte[]>> runs = new ArrayList<>();
     for (Slice slice : slices) {
-      if (slice.generation.firstSeqno() <= upTo && Math.min(upTo, slice.lastSeqno()) > after) {
+      if ((slice.generation.firstSeqno() <= upTo || space.family() == Family.RECORD)
+          && Math.min(upTo, slice.lastSeqno()) > after) {
         NavigableSet<byte[]> keys =
             slice
                 .generation

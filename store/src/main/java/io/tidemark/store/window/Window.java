@@ -2,14 +2,17 @@ package io.tidemark.store.window;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.data.batch.BatchReader;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,7 @@ public final class Window {
 
   private final int generationWrites;
   private final BatchReader reader = new BatchReader();
+  private final Appends.Builder readAppends = new Appends.Builder();
   private final ByteSlice readKey = new ByteSlice();
   private final ByteSlice readValue = new ByteSlice();
 
@@ -51,6 +55,7 @@ public final class Window {
 
   private Versions versions;
   private @Nullable Generation growing;
+  private @Nullable Supplier<Appends> openAppends;
   private TxId head;
   private TxId committed;
   private List<TxId> termStarts;
@@ -81,9 +86,17 @@ public final class Window {
 
   /** Appends the writes of a batch that another node sealed. {@link #advance} shows them. */
   public void write(TxBatch batch) {
-    Check.that(writtenSeqno <= head.seqno(), "no batch is open", writtenSeqno, head.seqno());
+    Check.that(
+        writtenSeqno <= head.seqno() && openAppends == null,
+        "no batch is open",
+        writtenSeqno,
+        head.seqno());
     requireNext(batch);
+    readAppends.clear();
     for (reader.open(batch); reader.next(); ) {
+      if (reader.listsIn(readAppends)) {
+        continue;
+      }
       readKey.set(reader.keyArray(), 0, reader.keyLength());
       if (reader.isDelete()) {
         readValue.setAbsent();
@@ -97,6 +110,7 @@ public final class Window {
           generation.append(batch.term(), reader.seqno(), readKey, readValue));
     }
     linkStaged();
+    batch.appended().setRelease(readAppends.build(batch.term(), batch.payload()));
     if (reader.latestMillis() != 0) {
       noteTime(reader.latestMillis());
     }
@@ -130,7 +144,15 @@ public final class Window {
     return latestMillis;
   }
 
-  /** Appends one write of the open batch; a null value deletes. */
+  /**
+   * Begins a batch that is made here. The rows that it appends are not written to the window, which
+   * reads them from {@code appends} until the batch is shown or undone.
+   */
+  public void open(Supplier<Appends> appends) {
+    openAppends = appends;
+  }
+
+  /** Takes one write of the open batch, other than an append; a null value deletes. */
   public void write(long term, long seqno, StoredKey key, byte @Nullable [] value) {
     write(term, seqno, ByteSlice.of(key.bytes()), key.hashCode(), ByteSlice.of(value));
   }
@@ -139,19 +161,17 @@ public final class Window {
   public void write(long term, long seqno, ByteSlice key, int hash, ByteSlice value) {
     noteSetting(seqno, key);
     Generation generation = growingFor(seqno);
-    int address = generation.append(term, seqno, key, value);
-    // An appended row's key holds its sequence number, so its slot could not be prefetched.
-    if (isAppended(key)) {
-      stage(hash, address);
-    } else {
-      generation.link(hash, address);
-    }
+    generation.link(hash, generation.append(term, seqno, key, value));
   }
 
   /** Moves the head to the end of a batch whose writes have all been appended. */
   public void advance(TxBatch batch) {
     requireNext(batch);
-    linkStaged();
+    openAppends = null;
+    Appends appended = AppendFinder.rowsOf(batch);
+    if (appended.count() > 0) {
+      growingFor(batch.lastSeqno()).list(appended, batch.lastSeqno());
+    }
     if (batch.term() != head.term()) {
       TxId start = new TxId(batch.term(), batch.firstSeqno());
       termStarts = Stream.concat(termsAboveFloor(), Stream.of(start)).toList();
@@ -174,10 +194,8 @@ public final class Window {
    * @return false if there is no such write. Then {@code into} is as it was
    */
   public boolean findAbove(ByteSlice key, int hash, long after, VersionSlice into) {
-    if (isAppended(key)) {
-      linkStaged();
-    }
-    return versions.findAbove(key, hash, after, addressThrough(after), into);
+    return versions.findAbove(key, hash, after, addressThrough(after), into)
+        || (key.firstByte() == Family.RECORD.code() && findAppended(key, after, into));
   }
 
   /**
@@ -193,7 +211,7 @@ public final class Window {
 
   /** Some key in the spans that was written above {@code after}, the open batch included. */
   public byte @Nullable [] anyWritten(Spans spans, long after) {
-    return versions.anyWritten(spans, after, Long.MAX_VALUE);
+    return versions.anyWritten(openAppends(), spans, after, Long.MAX_VALUE);
   }
 
   /** No setting was written above this sequence number, the open batch included. */
@@ -203,7 +221,7 @@ public final class Window {
 
   /** Shows the visitor every such write, newest first. */
   public void forEachWritten(Spans spans, long after, Visitor visitor) {
-    versions.forEachWritten(spans, after, Long.MAX_VALUE, visitor);
+    versions.forEachWritten(openAppends(), spans, after, Long.MAX_VALUE, visitor);
   }
 
   public void commit(TxId position) {
@@ -212,10 +230,14 @@ public final class Window {
     publish();
   }
 
-  /** Undoes all above the position, the open batch included, in time that does not depend on it. */
+  /**
+   * Undoes all above a batch's end, the open batch included, in time that does not depend on it.
+   */
   public void rollbackTo(TxId position) {
     requireUncommitted(position);
-    if (writtenSeqno > position.seqno()) {
+    openAppends = null;
+    // Also if the undone wrote nothing, or their views would show what comes in their place.
+    if (Math.max(writtenSeqno, head.seqno()) > position.seqno()) {
       setVersions(versions.upTo(position.seqno()));
       growing = null;
       writtenSeqno = position.seqno();
@@ -244,6 +266,7 @@ public final class Window {
     lineage = lineage.endAt(Math.min(committed.seqno(), position.seqno()));
     setVersions(Versions.emptyAt(position.seqno()));
     growing = null;
+    openAppends = null;
     writtenSeqno = 0;
     dateMillis = 0;
     settings = new SettingsCache(position.seqno());
@@ -274,7 +297,10 @@ public final class Window {
     queueSeqno = seqno;
   }
 
-  /** The heap taken by the generations that hold a write above this sequence number. */
+  /**
+   * The heap taken by the generations that hold a write above this sequence number, and by the
+   * batches whose appended rows they list.
+   */
   public long bytesAbove(long seqno) {
     return versions.bytesAbove(seqno);
   }
@@ -285,8 +311,17 @@ public final class Window {
     }
   }
 
-  private static boolean isAppended(ByteSlice key) {
-    return key.firstByte() == Family.RECORD.code();
+  private @Nullable Appends openAppends() {
+    return openAppends == null ? null : openAppends.get();
+  }
+
+  private boolean findAppended(ByteSlice key, long after, VersionSlice into) {
+    Appends open = Appends.seqnoOf(key) > Math.max(after, head.seqno()) ? openAppends() : null;
+    Versioned row = open == null ? versions.findAppended(key, after, head.seqno()) : open.find(key);
+    if (row != null) {
+      into.set(row);
+    }
+    return row != null;
   }
 
   private int addressThrough(long seqno) {

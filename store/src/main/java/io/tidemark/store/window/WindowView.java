@@ -125,12 +125,12 @@ public final class WindowView {
 
   /** Some key in the spans that was written above {@code after}, which is at least the floor. */
   public byte @Nullable [] anyWritten(Spans spans, long after) {
-    return versions.anyWritten(spans, after, head.seqno());
+    return versions.anyWritten(null, spans, after, head.seqno());
   }
 
   /** Like {@link Window#forEachWritten}, up to a sequence number. */
   public void forEachWritten(Spans spans, long after, long upTo, Window.Visitor visitor) {
-    versions.forEachWritten(spans, after, upTo, visitor);
+    versions.forEachWritten(null, spans, after, upTo, visitor);
   }
 
   /** How many writes a search above this sequence number would look at. */

@@ -9,6 +9,7 @@ import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.BatchWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 /** What the model tests of the store are too small to meet. */
 class WindowTest {
   private static final Space TABLE = new Space(Family.SMALL, "t");
+  private static final Space RECORD = new Space(Family.RECORD, "r");
 
   private final Window window = new Window(new TxId(1, 0), 1024);
 
@@ -45,13 +47,6 @@ class WindowTest {
   }
 
   @Test
-  void aRowThatTheOpenBatchAppendedIsFound() {
-    var key = new StoredKey(new Space(Family.RECORD, "r").key(RecordKey.of(Bytes.EMPTY, 1, 0)));
-    window.write(1, 1, key, new byte[1]);
-    assertThat(window.findAbove(key, 0)).isNotNull();
-  }
-
-  @Test
   void drainedGenerationsOfLargeValuesAreKeptOnlyAsFarAsTheyFit() {
     int writes = 5 * 1024;
     for (int seqno = 1; seqno <= writes; seqno++) {
@@ -64,6 +59,38 @@ class WindowTest {
     assertThat(window.view().floor()).isEqualTo(1024);
     window.release(writes, 10 << 20);
     assertThat(window.view().floor()).isEqualTo(3 * 1024);
+  }
+
+  @Test
+  void theBatchesThatAppendedRowsLieInAreCountedAndLetGo() {
+    var writer = new BatchWriter();
+    for (int seqno = 1; seqno <= 100; seqno++) {
+      writer.begin(1, seqno, 0);
+      writer.insert(RECORD.key(RecordKey.of(Bytes.EMPTY, seqno, 0)), new byte[10_000]);
+      writer.endTransaction();
+      TxBatch batch = writer.seal();
+      window.write(batch);
+      window.advance(batch);
+    }
+    assertThat(window.bytesAbove(0)).isBetween(1_000_000L, 1_500_000L);
+
+    window.commit(new TxId(1, 100));
+    window.release(100, 200_000);
+    assertThat(window.bytesAbove(0)).isLessThanOrEqualTo(200_000);
+  }
+
+  @Test
+  void anUndoneVersionThatWroteNothingNeverShowsItsSuccessorsWrites() {
+    var key = new StoredKey(TABLE.key(Bytes.EMPTY));
+    window.write(1, 1, key, new byte[] {1});
+    window.advance(TxBatch.empty(new TxId(1, 1)));
+    window.advance(TxBatch.empty(new TxId(1, 2)));
+    WindowView undone = window.view();
+
+    window.rollbackTo(new TxId(1, 1));
+    window.write(2, 2, key, new byte[] {2});
+
+    assertThat(undone.find(key, 0, 2).seqno()).isEqualTo(1);
   }
 
   private static List<StoredKey> twoWithOneHash() {

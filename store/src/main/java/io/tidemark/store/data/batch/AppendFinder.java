@@ -1,39 +1,27 @@
 package io.tidemark.store.data.batch;
 
-import io.tidemark.store.data.AppendedSlice;
+import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.TxBatch;
-import java.util.ArrayList;
-import java.util.List;
 
-/**
- * Finds the rows that a batch appends. That means passing over all its other writes, so the first
- * thread to do it leaves the result with the batch for the others. One thread uses each finder.
- */
+/** Finds the rows that a batch appends, unless it has its list. */
 public final class AppendFinder {
-  private final BatchReader reader = new BatchReader();
+  private AppendFinder() {}
 
-  /** In commit order. The list is shared, and must not be changed. */
-  public List<AppendedSlice> rowsOf(TxBatch batch) {
-    List<AppendedSlice> known = batch.appended().getAcquire();
+  /** A batch that the store has applied has its list. One that is read from the log lacks it. */
+  public static Appends rowsOf(TxBatch batch) {
+    Appends known = batch.appended().getAcquire();
     if (known != null) {
       return known;
     }
-    List<AppendedSlice> rows = new ArrayList<>(2 * batch.count());
-    for (reader.openCold(batch); reader.nextTransaction(); ) {
-      for (int first = rows.size(); reader.nextWriteIn(Family.RECORD); ) {
-        var row =
-            new AppendedSlice(
-                reader.copyKey(), reader.valueArray(), reader.valueOffset(), reader.valueLength());
-        // A batch need not have a transaction's rows in their order.
-        int place = rows.size();
-        while (place > first && rows.get(place - 1).number() > row.number()) {
-          place--;
-        }
-        rows.add(place, row);
+    var rows = new Appends.Builder();
+    for (BatchReader reader = new BatchReader().openCold(batch); reader.nextTransaction(); ) {
+      while (reader.nextWriteIn(Family.RECORD)) {
+        var _ = reader.listsIn(rows);
       }
     }
-    batch.appended().setRelease(rows);
-    return rows;
+    Appends found = rows.build(batch.term(), batch.payload());
+    batch.appended().setRelease(found);
+    return found;
   }
 }

@@ -1,7 +1,9 @@
 package io.tidemark.store.data.batch;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Family;
@@ -47,6 +49,8 @@ public final class BatchReader {
   private final Slices names = new Slices();
   private final EnvelopeReader envelope = new EnvelopeReader(names);
 
+  private final ByteSlice listedKey = new ByteSlice();
+
   /** The {@link #spaceIndex} of each of {@link #spaces}. */
   private int[] indexOfSpace = new int[16];
 
@@ -70,6 +74,7 @@ public final class BatchReader {
   private int keyLength;
   private int space;
   private int tag;
+  private boolean isDerived;
   private byte[] valueArray = Bytes.EMPTY.array();
   private int valueOffset;
   private int valueLength;
@@ -303,6 +308,22 @@ public final class BatchReader {
         : Arrays.copyOfRange(valueArray, valueOffset, valueOffset + valueLength);
   }
 
+  /** Adds the write to the list if it appends a row, and says whether it does. */
+  public boolean listsIn(Appends.Builder rows) {
+    if (key[0] != Family.RECORD.code()
+        || isDerived
+        || isDelete()
+        || !Appends.isAppend(listedKey.set(key, 0, keyLength), seqno)) {
+      return false;
+    }
+    if (isCounter()) {
+      rows.add(listedKey, new ByteSlice().set(valueArray, valueOffset, valueLength));
+    } else {
+      rows.add(listedKey, valueOffset, valueLength);
+    }
+    return true;
+  }
+
   public Prior prior() {
     return switch (tag & BatchFormat.PRIOR_MASK) {
       case 0 -> Prior.UNKNOWN;
@@ -373,6 +394,7 @@ public final class BatchReader {
         return false;
       }
     }
+    isDerived = true;
     // The date's prior is not known.
     tag = BatchFormat.PUT | (row == DATE_ROW ? 0 : BatchFormat.PRIOR_ABSENT);
     if (indexOfDerived[key[0]] == 0) {
@@ -422,6 +444,7 @@ public final class BatchReader {
   }
 
   private void readWrite(int knownSpace) {
+    isDerived = false;
     space = indexOfSpace[knownSpace];
     readKey(knownSpace);
     boolean hasPrior = (tag & BatchFormat.PRIOR_MASK) == BatchFormat.PRIOR_PATCH;

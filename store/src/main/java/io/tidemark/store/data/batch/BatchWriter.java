@@ -2,6 +2,7 @@ package io.tidemark.store.data.batch;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Check;
+import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
@@ -37,6 +38,7 @@ public final class BatchWriter {
   private final NameCodes spaces = new NameCodes();
 
   private final NameCodes names = new NameCodes();
+  private final Appends.Builder appends = new Appends.Builder();
   private long term;
   private long firstSeqno;
   private long wallMillis;
@@ -70,6 +72,7 @@ public final class BatchWriter {
     appended = 0;
     spaces.clear();
     names.clear();
+    appends.clear();
     out.truncate(0);
   }
 
@@ -141,6 +144,7 @@ public final class BatchWriter {
       putKey(
           BatchFormat.COUNTER | (tellsPrior ? BatchFormat.PRIOR_PATCH : 0), key, shape, key.end());
       putErratic(counter);
+      listCounter(key, value);
       if (tellsPrior) {
         out.putNumber(term - prior.term()).putErraticNumber(age);
         putErratic(counter - prior.asLong());
@@ -180,10 +184,17 @@ public final class BatchWriter {
     return out.size();
   }
 
+  /** The rows that the open batch has appended. They hold until the writer is next used. */
+  public Appends appends() {
+    return appends.peek(term, out.array());
+  }
+
   public TxBatch seal() {
     Check.that(out.size() > 0, "a batch is begun before it is sealed");
     TxBatch batch = new TxBatch(term, firstSeqno, count, out.toArray());
+    batch.appended().setPlain(appends.build(term, batch.payload()));
     out.truncate(0);
+    appends.clear();
     count = 0;
     return batch;
   }
@@ -192,11 +203,21 @@ public final class BatchWriter {
     if (isCounter(value)) {
       putKey(priorTag | BatchFormat.COUNTER, key, shape, keyEnd);
       putErratic(value.asLong());
+      listCounter(key, value);
     } else if (value.isAbsent()) {
       putKey(priorTag | BatchFormat.DELETE, key, shape, keyEnd);
     } else {
       putKey(priorTag | BatchFormat.PUT, key, shape, keyEnd);
       out.putSized(value);
+      if (Appends.isAppend(key, firstSeqno + count)) {
+        appends.add(key, out.size() - value.length(), value.length());
+      }
+    }
+  }
+
+  private void listCounter(ByteSlice key, ByteSlice value) {
+    if (Appends.isAppend(key, firstSeqno + count)) {
+      appends.add(key, value);
     }
   }
 

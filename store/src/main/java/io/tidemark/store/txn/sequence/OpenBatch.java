@@ -134,6 +134,7 @@ final class OpenBatch {
   private long begin(FlatRun run, Verdict verdict, ByteSlice body) {
     if (count == 0) {
       firstSeqno = store.head().seqno() + 1;
+      window.open(writer::appends);
       if (isInOrder) {
         writer.beginDated(term, firstSeqno, dateMillis, dateMillis != storedMillis);
       } else {
@@ -190,7 +191,6 @@ final class OpenBatch {
       value = madeValue.set(valueBytes.put(value));
       LedgerTime.writeDate(value.array(), row.dateOffset(), dateMillis);
     }
-    window.write(term, seqno, key, StoredKey.hash(key), value);
     writer.insert(key, row.shape(), value);
   }
 

@@ -1,0 +1,270 @@
+package io.tidemark.store.window;
+
+import com.google.common.primitives.Ints;
+import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.Revision;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A run of consecutive writes: a table from each key's hash to its newest version, which links to
+ * the older ones. One thread appends, and any thread reads without a lock. Keys with one hash share
+ * a chain, so only readers compare keys, and the writer never waits for an old version's memory.
+ *
+ * <p>The writer keeps no key order, because most tables are never scanned. The first scan of a
+ * table sorts that table's keys, and each later scan adds the keys written since. Once most of
+ * those are drained, a scan sorts the rest afresh, so a queue's head does not lie behind all its
+ * deletes.
+ */
+final class PlainGeneration {
+  private static final VarHandle SLOT = MethodHandles.arrayElementVarHandle(long[].class);
+
+  /** Clients choose table names, so scans of tables that hold nothing must not pile up. */
+  private static final int MAX_EMPTY_SPACES = 256;
+
+  /** Fewer drained keys than this are quicker to pass over than the others are to sort again. */
+  private static final int LEAST_DRAINED_KEYS = 32;
+
+  /** Passing over a key in a scan costs about as much as looking at this many writes. */
+  private static final int WRITES_PER_KEY = 64;
+
+  private final long firstSeqno;
+  private final PlainArena arena = new PlainArena();
+
+  /** A key's hash above the address of its newest version; zero if free. At most half are used. */
+  private final long[] slots;
+
+  /**
+   * A Bloom filter of the keys, a sixteenth of the size of the slots. Most lookups miss, and when
+   * the drain is behind they miss in dozens of generations; this keeps that in the CPU's cache.
+   */
+  private final long[] filter;
+
+  /** The address of each write, in the order written. */
+  private final int[] writes;
+
+  private final AtomicInteger size = new AtomicInteger();
+  private final Map<Space, SortedTable> sorted = new ConcurrentHashMap<>();
+
+  PlainGeneration(long firstSeqno, int capacity) {
+    this.firstSeqno = firstSeqno;
+    this.slots = new long[Integer.highestOneBit(capacity * 2 - 1) * 2];
+    this.filter = new long[Math.max(1, slots.length / 16)];
+    this.writes = new int[capacity];
+  }
+
+  long firstSeqno() {
+    return firstSeqno;
+  }
+
+  long lastSeqno() {
+    return arena.seqno(writes[size.getAcquire() - 1]);
+  }
+
+  boolean isFull() {
+    return size.getPlain() == writes.length || arena.isFull();
+  }
+
+  /** Copies a write, and returns its address. No look-up finds it until it is linked. */
+  int append(long term, long seqno, ByteSlice key, ByteSlice value) {
+    int address = arena.append(term, seqno, key, value);
+    int count = size.getPlain();
+    writes[count] = address;
+    size.setRelease(count + 1);
+    return address;
+  }
+
+  /** Makes a write its key's newest version. The key's earlier writes must be linked by now. */
+  void link(int hash, int address) {
+    int index = slotOf(hash);
+    arena.setPrevious(address, (int) slots[index]);
+    filter[hash & (filter.length - 1)] |= filterBits(hash);
+    SLOT.setRelease(slots, index, (long) hash << 32 | address);
+  }
+
+  /** The slot that has this hash, or else the free one that it would get. For the writer only. */
+  private int slotOf(int hash) {
+    int mask = slots.length - 1;
+    int index = hash & mask;
+    while (slots[index] != 0 && (int) (slots[index] >>> 32) != hash) {
+      index = (index + 1) & mask;
+    }
+    return index;
+  }
+
+  /** The key's newest version above {@code after} and at most {@code upTo}, if it has one here. */
+  @Nullable Versioned find(byte[] key, int hash, long after, long upTo) {
+    int address = firstOf(key, chainOf(hash), after, upTo);
+    return address == PlainArena.NONE ? null : arena.version(address);
+  }
+
+  /** The address of the newest write with this hash, if there is one. */
+  private int chainOf(int hash) {
+    if ((~filter[hash & (filter.length - 1)] & filterBits(hash)) != 0) {
+      return PlainArena.NONE;
+    }
+    int mask = slots.length - 1;
+    for (int index = hash & mask; ; index = (index + 1) & mask) {
+      long slot = (long) SLOT.getAcquire(slots, index);
+      if (slot == 0 || (int) (slot >>> 32) == hash) {
+        return (int) slot;
+      }
+    }
+  }
+
+  /** The key's first write along a chain that is above {@code after} and at most {@code upTo}. */
+  private int firstOf(byte[] key, int chain, long after, long upTo) {
+    return firstOf(key, 0, key.length, chain, after, upTo);
+  }
+
+  private int firstOf(byte[] key, int keyFrom, int keyTo, int chain, long after, long upTo) {
+    for (int address = chain; address != PlainArena.NONE; address = arena.previous(address)) {
+      long seqno = arena.seqno(address);
+      if (seqno <= after) {
+        break;
+      }
+      if (seqno <= upTo && arena.hasKey(address, key, keyFrom, keyTo)) {
+        return address;
+      }
+    }
+    return PlainArena.NONE;
+  }
+
+  /**
+   * Gives the key's writes above {@code after} and at most {@code upTo}, newest first, while
+   * wanted.
+   */
+  boolean forEachRevision(StoredKey key, long after, long upTo, Predicate<Revision> wanted) {
+    for (int address = firstOf(key.bytes(), chainOf(key.hashCode()), after, upTo);
+        address != PlainArena.NONE;
+        address = firstOf(key.bytes(), arena.previous(address), after, upTo)) {
+      if (!wanted.test(arena.revision(address))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** See {@link Window#forEachWritten}. Returns false if the visitor has had enough. */
+  boolean forEachWritten(Spans spans, long after, long upTo, Window.Visitor visitor) {
+    for (int i = size.getAcquire() - 1; i >= 0 && arena.seqno(writes[i]) > after; i--) {
+      long seqno = arena.seqno(writes[i]);
+      if (arena.hasKeyIn(writes[i], spans)
+          && seqno <= upTo
+          && !visitor.visit(arena.key(writes[i]), seqno)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** At least the table's keys that were written above {@code after} and before this call. */
+  NavigableSet<byte[]> sortedKeys(Space space, long after) {
+    NavigableSet<byte[]> keys =
+        sorted.computeIfAbsent(space, key -> new SortedTable(key, after)).above(after);
+    if (keys.isEmpty() && sorted.size() > MAX_EMPTY_SPACES) {
+      sorted.remove(space);
+    }
+    return keys;
+  }
+
+  /** Three bits, from the part of the hash that did not choose the word. */
+  private static long filterBits(int hash) {
+    return 1L << (hash >>> 26) | 1L << (hash >>> 20) | 1L << (hash >>> 14);
+  }
+
+  /** How many of the writes are at or below a sequence number. */
+  private int writesThrough(long seqno) {
+    int low = 0;
+    int high = size.getAcquire();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (arena.seqno(writes[middle]) <= seqno) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** One table's sorted keys: for the newest readers, and for those that began before a drain. */
+  private final class SortedTable {
+    private final Spans table;
+    private SortedKeys newest;
+    private @Nullable SortedKeys older;
+
+    SortedTable(Space space, long after) {
+      this.table = Spans.of(List.of(Span.of(space)));
+      this.newest = new SortedKeys(table, after);
+    }
+
+    synchronized NavigableSet<byte[]> above(long after) {
+      if (after < newest.since) {
+        if (older == null || after < older.since) {
+          older = new SortedKeys(table, after);
+        }
+        return older.catchUp();
+      }
+      if (newest.isMostlyAtOrBelow(after)) {
+        older = newest;
+        newest = new SortedKeys(table, after);
+      }
+      return newest.catchUp();
+    }
+  }
+
+  /** The keys of one table that were written above a sequence number. */
+  private final class SortedKeys {
+    private final Spans table;
+    private final long since;
+    private final NavigableSet<byte[]> keys = new ConcurrentSkipListSet<>(Arrays::compareUnsigned);
+
+    /** For each key in the order added, the address of the write that added it. */
+    private int[] added = {};
+
+    private int count;
+    private int writesSeen;
+
+    SortedKeys(Spans table, long since) {
+      this.table = table;
+      this.since = since;
+      this.writesSeen = writesThrough(since);
+    }
+
+    NavigableSet<byte[]> catchUp() {
+      for (int end = size.getAcquire(); writesSeen < end; writesSeen++) {
+        int address = writes[writesSeen];
+        if (arena.hasKeyIn(address, table)
+            && !(arena.repeatsKey(address) && arena.seqno(arena.previous(address)) > since)) {
+          keys.add(arena.key(address));
+          added = Ints.ensureCapacity(added, count + 1, count + 16);
+          added[count++] = address;
+        }
+      }
+      return keys;
+    }
+
+    /** Whether enough keys were added up to a sequence number to pay for sorting the others. */
+    boolean isMostlyAtOrBelow(long seqno) {
+      return seqno > since
+          && wereAddedBy(Math.max(LEAST_DRAINED_KEYS, count / 2), seqno)
+          && wereAddedBy(1 + (size.getAcquire() - writesThrough(seqno)) / WRITES_PER_KEY, seqno);
+    }
+
+    private boolean wereAddedBy(int howMany, long seqno) {
+      return howMany <= count && arena.seqno(added[howMany - 1]) <= seqno;
+    }
+  }
+}
