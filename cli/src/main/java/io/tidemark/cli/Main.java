@@ -6,6 +6,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.export.ExportCommand;
+import io.tidemark.cli.gateway.GatewayCommand;
 import io.tidemark.cli.ledger.LedgerCommand;
 import io.tidemark.cli.operate.ArchiveCommand;
 import io.tidemark.cli.operate.BackupCommand;
@@ -91,6 +92,7 @@ public final class Main {
           HistoryCommand.class,
           FeedCommand.class,
           EventsCommand.class,
+          GatewayCommand.class,
           ReceiptCommand.class,
           NotaryCommand.class,
           LedgerCommand.class,

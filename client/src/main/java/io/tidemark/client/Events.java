@@ -6,6 +6,7 @@ import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * An application's events that the caller may see, in commit order. If its node fails or goes
@@ -48,6 +49,11 @@ public final class Events implements AutoCloseable {
    */
   public List<Event> poll(Duration timeout) throws InterruptedException {
     return pages.poll(timeout, page -> page.getEventsList().stream().map(Event::of));
+  }
+
+  /** The same as the nodes' pages, among them those that only move the cursor on. */
+  List<EventPage> pollPages(Duration timeout) throws InterruptedException {
+    return pages.poll(timeout, Stream::of);
   }
 
   @Override

@@ -316,6 +316,10 @@ public final class TidemarkClient implements AutoCloseable {
     return new Admin(dispatcher);
   }
 
+  public Relay relay() {
+    return new Relay(this, dispatcher);
+  }
+
   /** How many nodes this client has a session with. */
   public int connections() {
     return dispatcher.connections();

@@ -88,6 +88,15 @@ public final class Write {
         .withRequestId(requestId);
   }
 
+  /** Another program's write, with only the request ID and the time that it gave. */
+  static Write relayed(WriteRequest given) {
+    if (given.getRequestId().isEmpty()) {
+      throw TidemarkException.badRequest(
+          "this write needs a request ID, as in the header Idempotency-Key, since it may be resent");
+    }
+    return new Write(given.toBuilder().setAheadOfReads(true).setUntracked(true).build());
+  }
+
   static Write of(Commit commit) {
     return new Write(identified().setCommit(commit).build());
   }

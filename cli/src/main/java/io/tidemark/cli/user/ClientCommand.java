@@ -139,6 +139,20 @@ public abstract class ClientCommand implements Callable<Integer> {
     return Identity.read(certificate).principal();
   }
 
+  /** The private key of that certificate. */
+  protected final Path keyFile() throws IOException {
+    return connection.direct != null
+        ? connection.direct.key
+        : Path.of(connection.keyFiles(connection.folder.cluster()).key());
+  }
+
+  /** Saves the client's heads now, for a verb that runs for long. Any thread may call this. */
+  protected final void saveHeads() throws IOException {
+    if (heads != null) {
+      heads.saveOrThrow();
+    }
+  }
+
   /** The names of the clients that have a certificate in the cluster's folder, if there is one. */
   protected final List<String> issuedIdentities() throws IOException {
     return connection.issuedIdentities();
@@ -315,7 +329,7 @@ public abstract class ClientCommand implements Callable<Integer> {
     }
   }
 
-  private void warn(String text) {
+  protected final void warn(String text) {
     remark("tidemark: warning: " + text);
   }
 

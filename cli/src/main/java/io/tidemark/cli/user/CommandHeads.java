@@ -49,9 +49,13 @@ final class CommandHeads {
     return "this command's heads are kept in %s; --no-heads leaves them out".formatted(file.path());
   }
 
+  void saveOrThrow() throws IOException {
+    file.save(client.heads());
+  }
+
   private void save() {
     try {
-      file.save(client.heads());
+      saveOrThrow();
     } catch (IOException e) {
       warn.accept(
           "the heads were not saved in %s (%s); name another file with --heads"

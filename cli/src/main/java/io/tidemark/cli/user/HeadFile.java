@@ -51,7 +51,7 @@ public final class HeadFile {
   }
 
   /** Where the XDG rules put a user's state. */
-  static Path usersFolder() {
+  public static Path usersFolder() {
     String state = System.getenv().getOrDefault("XDG_STATE_HOME", "");
     String home = System.getenv().getOrDefault("HOME", System.getProperty("user.home"));
     return Path.of(state.isEmpty() ? home + "/.local/state" : state, "tidemark");
