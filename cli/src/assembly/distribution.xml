@@ -26,7 +26,7 @@
         <include>docs/**</include>
         <include>ops/alerts.yml</include>
         <include>ops/dashboard.json</include>
-        <include>examples/gateway/gateway.py</include>
+        <include>examples/gateway/pay.*</include>
         <include>examples/gateway/verify_receipt.py</include>
         <include>wire/src/main/proto/**</include>
         <include>examples/*/pom.xml</include>

@@ -17,6 +17,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.cluster.Ports;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Capture;
 import io.tidemark.ledger.Close;
@@ -54,7 +55,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -361,66 +361,64 @@ class OperatorDayIT {
   }
 
   @Test
-  void thePythonGatewayPaysEachOnceThroughAFailoverAndReconciles(@TempDir Path folder)
+  void bothExamplesPayEachOnceThroughALostLeaderAndAKilledGatewayAndReconcile(@TempDir Path folder)
       throws IOException {
-    Programs.assumeInstalled("python3");
-    open("gateway");
+    Stream.of("python3", "node").forEach(Programs::assumeInstalled);
+    int each = 3000;
+    var _ = cluster.file().identity(new Principal("gateway", Role.MEMBER));
     open("supplier");
-    Inventory.KeyFiles keys = cluster.file().identity(new Principal("gateway", Role.MEMBER));
-    // The payee happens to capture a hold under an ID that the gateway uses too.
-    try (TidemarkClient payer = connect(new Principal("gateway", Role.MEMBER));
-        TidemarkClient payee = connect(new Principal("supplier", Role.MEMBER))) {
-      run(operator, Ledger.FUND, new Fund("gateway/1", 7, "EUR", null));
+    var accounts =
+        Stream.of("gateway/py", "gateway/mjs")
+            .map(name -> new Open.NewAccount(name, "EUR", 2L * each, null));
+    run(operator, Ledger.OPEN, new Open(accounts.toList()));
+    // A payee happens to capture a hold under an ID that the bank uses too.
+    try (TidemarkClient payer = connect(new Principal("gateway", Role.MEMBER))) {
       run(
           payer,
           Ledger.HOLD,
-          new Hold("gateway/h", "gateway/1", "supplier/1", 7, "EUR", null, null));
-      payee.write(
-          Write.call(Ledger.CAPTURE, new Capture("gateway/h", null, null, null))
-              .withRequestId("inv-1"));
+          new Hold("gateway/h", "gateway/py", "supplier/1", 7, "EUR", null, null));
     }
+    var shell = new Shell(folder);
+    int port = Ports.find(1);
+    String gateway =
+        "tidemark gateway --dir '%s' --as gateway --port %d --token-file token"
+            .formatted(cluster.folder().root(), port);
     String leader = cluster.nodes().awaitLeader();
-    String urls =
-        Stream.concat(Stream.of(leader), cluster.network().others(List.of(leader)).stream())
-            .map(node -> cluster.file().node(node).url().toString())
-            .collect(Collectors.joining(","));
-    String command =
-        "python3 -B %s gateway/1 --url %s --ca %s --cert %s --key %s"
-            .formatted(
-                Path.of("../../examples/gateway/gateway.py").toAbsolutePath(),
-                urls,
-                cluster.file().ca(),
-                keys.cert(),
-                keys.key());
-    try (Shell.Job gateway = new Shell(folder).start(command)) {
-      try (var payments = new PrintWriter(gateway.process().outputWriter(), true)) {
-        for (int i = 0; i < 51; i++) {
-          payments.printf(
-              "{\"id\": \"inv-%s\", \"to\": \"supplier/1\", \"amount\": 2, \"currency\": \"EUR\"}%n",
-              i);
-          if (i == 40) {
-            gateway.awaitOutput("inv-3 ");
-            cluster.process(leader).kill();
+
+    try (Shell.Job first = shell.start(gateway)) {
+      first.awaitOutput("Serving");
+      try (var python = new Example(shell, "python3 -B", "py", port);
+          var node = new Example(shell, "node", "mjs", port);
+          TidemarkClient payee = connect(new Principal("supplier", Role.MEMBER))) {
+        List<Example> both = List.of(python, node);
+        both.forEach(example -> example.send(0, each / 3));
+        both.forEach(example -> example.awaitPaid(0));
+        var capture = Write.call(Ledger.CAPTURE, new Capture("gateway/h", null, null, null));
+        payee.write(capture.withRequestId("py-1"));
+        both.forEach(example -> example.send(each / 3, 2 * each / 3));
+        cluster.process(leader).kill();
+        both.forEach(example -> example.awaitPaid(each / 3));
+        both.forEach(example -> example.send(2 * each / 3, each));
+        first.close();
+
+        try (Shell.Job _ = shell.start(gateway)) {
+          String reconciled = "reconciled %d payments; the balance is %d";
+          assertThat(python.finish()).contains(reconciled.formatted(each, each - 7));
+          assertThat(node.finish()).contains(reconciled.formatted(each, each));
+          // As after the program's own crash: the same input, and the stored cursor.
+          for (Example example : both) {
+            try (Example again = example.again()) {
+              again.send(0, each + 1);
+              assertThat(again.finish()).contains("reconciled 1 payments");
+            }
           }
         }
       }
-      assertThat(gateway.finish().succeeded())
-          .containsPattern("inv-50 \\S+ insufficient_funds")
-          .contains("reconciled 52 entries; closing balance {'EUR': 0}");
-      for (String fields :
-          List.of(
-              "\"id\": \"inv-\\u20ac\"",
-              "\"id\": \"other\", \"from\": \"gateway/2\"",
-              "\"id\": \"twice\", \"amount\": 1")) {
-        try (Shell.Job again = new Shell(folder).start(command)) {
-          try (var payments = new PrintWriter(again.process().outputWriter(), true)) {
-            payments.printf(
-                "{%s, \"to\": \"supplier/1\", \"amount\": 2, \"currency\": \"EUR\"}%n", fields);
-          }
-          again.awaitOutput("line 1 was not sent");
-        }
-      }
+      var supplier = run(operator, Ledger.POSITIONS, new Queries.OfBank("supplier"));
+      assertThat(supplier.result(Queries.Positions.class).positions())
+          .isEqualTo(Map.of("EUR", 2L * (each + 1) + 7));
     } finally {
+      cluster.process(leader).kill();
       cluster.start(List.of(leader));
       cluster.nodes().awaitHealthy(cluster.file().names());
     }
