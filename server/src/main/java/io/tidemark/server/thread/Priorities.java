@@ -1,11 +1,8 @@
 package io.tidemark.server.thread;
 
-import com.google.common.base.Splitter;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.store.os.Scheduler;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -20,13 +17,13 @@ import org.slf4j.LoggerFactory;
  * (journal/idle-class.md).
  *
  * <p>A thread in that class all but stops while every core is taken, and a safepoint would wait for
- * it. So the class is used only while this node has its machine mostly to itself, cores are left,
- * and the drain keeps up.
+ * it. So the class is used only while this node has its cores mostly to itself, cores are left, and
+ * the drain keeps up.
  */
 public final class Priorities {
   /** The threads that no write waits for, until they are seconds behind. */
   private static final Pattern BACKGROUND =
-      Pattern.compile("drain|flush|indexer|rocksdb|log-filler|sealer|auditor");
+      Pattern.compile("drain|flush|indexer|rocksdb|log-filler|sealer|auditor|archive");
 
   /** The threads that every write of the cluster may wait for. They never run user code. */
   private static final List<String> FOREMOST = List.of("core", "peer-packer", "log-writer");
@@ -34,9 +31,8 @@ public final class Priorities {
   private static final int FOREMOST_NICENESS = -10;
 
   private static final Duration PERIOD = Duration.ofMillis(250);
-  private static final long TICK_NANOS = 10_000_000;
 
-  /** Below this share of the machine, a thread that wakes finds a free core anyway. */
+  /** Below this share of its cores, a thread that wakes finds a free core anyway. */
   private static final int BUSY_PERCENT = 30;
 
   private static final int LEAST_IDLE_PERCENT = 6;
@@ -46,17 +42,6 @@ public final class Priorities {
 
   /** A choice stands for this many periods, unless it has become risky. */
   private static final int STEADY_PERIODS = 8;
-
-  /** Processor time on all cores of the machine together, in nanoseconds. */
-  record Usage(long own, long busy, long idle) {
-    boolean isBusy() {
-      return 100 * own >= BUSY_PERCENT * (busy + idle);
-    }
-
-    Usage since(Usage before) {
-      return new Usage(own - before.own, busy - before.busy, idle - before.idle);
-    }
-  }
 
   private int periodsWanted;
   private int periodsBarred;
@@ -69,12 +54,12 @@ public final class Priorities {
   }
 
   /** Takes one period's usage, and says whether to use the class in the next. */
-  boolean choose(Usage usage, boolean drainIsBehind) {
-    long all = usage.busy() + usage.idle();
+  boolean choose(CoreUsage usage, boolean drainIsBehind) {
+    long all = usage.all();
     boolean isRisky =
         100 * usage.idle() < LEAST_IDLE_PERCENT * all
             || 100 * (usage.busy() - usage.own()) > MOST_FOREIGN_PERCENT * all;
-    periodsWanted = usage.isBusy() ? STEADY_PERIODS : Math.max(0, periodsWanted - 1);
+    periodsWanted = isBusy(usage) ? STEADY_PERIODS : Math.max(0, periodsWanted - 1);
     periodsBarred = isRisky || drainIsBehind ? STEADY_PERIODS : Math.max(0, periodsBarred - 1);
     return periodsWanted > 0 && periodsBarred == 0;
   }
@@ -84,7 +69,7 @@ public final class Priorities {
     boolean inUse = false;
     boolean isRaised = false;
     try {
-      Usage before = measure(processNanos);
+      CoreUsage before = CoreUsage.read(processNanos.getAsLong());
       if (!Scheduler.mayLeaveIdleClass()) {
         LoggerFactory.getLogger(Priorities.class)
             .info("Waits near capacity would be shorter with 'ulimit -e 30', or LimitNICE=-10");
@@ -92,9 +77,9 @@ public final class Priorities {
       }
       for (long period = 0; ; period++) {
         Uninterruptibles.sleepUninterruptibly(PERIOD);
-        Usage now = measure(processNanos);
+        CoreUsage now = CoreUsage.read(processNanos.getAsLong());
         boolean wanted = rule.choose(now.since(before), drainIsBehind.getAsBoolean());
-        if (!isRaised && now.since(before).isBusy()) {
+        if (!isRaised && isBusy(now.since(before))) {
           isRaised = true;
           FOREMOST.forEach(name -> Scheduler.setNiceness(name, FOREMOST_NICENESS));
         }
@@ -113,16 +98,7 @@ public final class Priorities {
     }
   }
 
-  /** The kernel's columns are user, nice, system, idle, waiting for the disk, and interrupts. */
-  private static Usage measure(LongSupplier processNanos) throws IOException {
-    long[] nanos =
-        Splitter.on(' ')
-            .omitEmptyStrings()
-            .splitToStream(Files.readAllLines(Path.of("/proc/stat")).getFirst())
-            .skip(1)
-            .mapToLong(ticks -> Long.parseLong(ticks) * TICK_NANOS)
-            .toArray();
-    long busy = nanos[0] + nanos[1] + nanos[2] + nanos[5] + nanos[6];
-    return new Usage(processNanos.getAsLong(), busy, nanos[3] + nanos[4]);
+  private static boolean isBusy(CoreUsage usage) {
+    return 100 * usage.own() >= BUSY_PERCENT * usage.all();
   }
 }

@@ -2,35 +2,34 @@ package io.tidemark.server.thread;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.server.thread.Priorities.Usage;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PrioritiesTest {
-  private static final Usage BUSY = new Usage(50, 65, 35);
+  private static final CoreUsage BUSY = new CoreUsage(50, 65, 35);
 
   private final Priorities rule = new Priorities();
 
-  private List<Boolean> choices(Usage usage, int periods) {
+  private List<Boolean> choices(CoreUsage usage, int periods) {
     return Stream.generate(() -> rule.choose(usage, false)).limit(periods).toList();
   }
 
   @Test
   void aQuietNodeKeepsItsThreadsInTheUsualClass() {
-    assertThat(choices(new Usage(10, 12, 88), 20)).containsOnly(false);
+    assertThat(choices(new CoreUsage(10, 12, 88), 20)).containsOnly(false);
   }
 
   @Test
   void aBusyNodeUsesTheIdleClassAtOnceAndThroughAShortLull() {
     assertThat(rule.choose(BUSY, false)).isTrue();
-    assertThat(choices(new Usage(10, 12, 88), 20)).startsWith(true, true, true).endsWith(false);
+    assertThat(choices(new CoreUsage(10, 12, 88), 20)).startsWith(true, true, true).endsWith(false);
   }
 
   @Test
   void theIdleClassIsLeftAsSoonAsCoresRunOutAndNotTriedAgainAtOnce() {
     assertThat(rule.choose(BUSY, false)).isTrue();
-    assertThat(rule.choose(new Usage(85, 98, 2), false)).isFalse();
+    assertThat(rule.choose(new CoreUsage(85, 98, 2), false)).isFalse();
     assertThat(choices(BUSY, 20)).startsWith(false, false, false).endsWith(true);
   }
 
@@ -42,6 +41,6 @@ class PrioritiesTest {
 
   @Test
   void aNodeThatSharesItsMachineWithBusierProcessesNeverUsesTheIdleClass() {
-    assertThat(choices(new Usage(35, 80, 20), 20)).containsOnly(false);
+    assertThat(choices(new CoreUsage(35, 80, 20), 20)).containsOnly(false);
   }
 }
