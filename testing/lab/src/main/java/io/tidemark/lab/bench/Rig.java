@@ -7,6 +7,7 @@ import io.tidemark.lab.bench.rig.Seating;
 import io.tidemark.lab.bench.rig.Staircase;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.Cores;
+import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.load.Load;
 import io.tidemark.lab.load.Placement;
 import io.tidemark.lab.load.report.Figures;
@@ -123,7 +124,11 @@ final class Rig extends Scenario {
     session.meter().describeOnly(Layout.FOLLOWER);
     layout.rest().confineThisProcess();
     try {
-      measure(session, new RigSteps(session, venue.local().orElseThrow(), layout, seating));
+      LocalCluster cluster = venue.local().orElseThrow();
+      if (layout.links().count() > 0) {
+        cluster.network().dedicate(layout.links());
+      }
+      measure(session, new RigSteps(session, cluster, layout, seating));
     } finally {
       all.confineThisProcess();
     }

@@ -63,9 +63,21 @@ public record Cores(List<Integer> numbers) {
 
   /** Moves every thread of this process to these cores. */
   public void confineThisProcess() throws IOException {
+    confine("-acp", "" + ProcessHandle.current().pid());
+  }
+
+  void confineThisThread() {
+    try {
+      confine("-cp", Path.of("/proc/thread-self").toRealPath().toFile().getName());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void confine(String flags, String id) throws IOException {
     // It complains of a thread that ends meanwhile, and then leaves the later ones where they were.
     var taskset =
-        new ProcessBuilder("taskset", "-acp", toString(), "" + ProcessHandle.current().pid())
+        new ProcessBuilder("taskset", flags, toString(), id)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD);
     for (int tries = 0; tries < 10; tries++) {

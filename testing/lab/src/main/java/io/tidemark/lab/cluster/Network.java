@@ -23,6 +23,9 @@ public final class Network implements AutoCloseable {
 
   private record Route(String from, Address target) {}
 
+  /** The most threads that carry the links between nodes. */
+  public static final int LINK_THREADS = 2;
+
   private final ClusterOptions options;
   private final LinkEmulator emulator;
 
@@ -35,11 +38,10 @@ public final class Network implements AutoCloseable {
 
   Network(ClusterOptions options, List<Machine> machines) {
     this.options = options;
-    // Nodes on cores of their own reach higher rates.
-    int most = options.cores == null ? 2 : 4;
     emulator =
         new LinkEmulator(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, most), options.seed);
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, LINK_THREADS),
+            options.seed);
     clientEmulator = new LinkEmulator(1, ~options.seed);
     machines.forEach(machine -> regionOf.put(machine.name(), machine.region()));
   }
@@ -76,6 +78,11 @@ public final class Network implements AutoCloseable {
   /** The nodes that are not in {@code group}. */
   public List<String> others(Collection<String> group) {
     return regionOf.keySet().stream().filter(name -> !group.contains(name)).toList();
+  }
+
+  /** Moves the links between nodes to these cores, which they then keep busy. */
+  public void dedicate(Cores cores) {
+    emulator.keepAwake(cores::confineThisThread);
   }
 
   /** The longest that links stood still since the last call, with no fault asked for. */

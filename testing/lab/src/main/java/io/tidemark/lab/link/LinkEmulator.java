@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -40,18 +41,30 @@ public final class LinkEmulator implements AutoCloseable {
   private final EventLoopGroup loops;
   private final SplittableRandom seeds;
   private final List<StallWatch> watches = new ArrayList<>();
+  private volatile boolean polls;
 
   /** Starts the event loops. Jitter and loss are drawn from {@code seed}. */
   public LinkEmulator(int threads, long seed) {
     seeds = new SplittableRandom(seed);
+    SelectStrategy sleep =
+        (ready, hasTasks) -> hasTasks || polls ? ready.get() : SelectStrategy.SELECT;
     loops =
         new MultiThreadIoEventLoopGroup(
             threads,
             new DefaultThreadFactory("link", true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            EPOLL ? EpollIoHandler.newFactory(0, () -> sleep) : NioIoHandler.newFactory());
     loops.forEach(loop -> loop.execute(Scheduler::takeShortTurns));
     loops.forEach(loop -> loop.execute(Scheduler::wakeOnTime));
     loops.forEach(loop -> watches.add(new StallWatch(loop)));
+  }
+
+  /**
+   * Runs a task on each thread, which from then on never sleeps. On a virtual machine, waking it
+   * twice for each message makes a link a few tenths of a millisecond longer than was asked for.
+   */
+  public void keepAwake(Runnable first) {
+    polls = true;
+    loops.forEach(loop -> loop.submit(first).syncUninterruptibly());
   }
 
   /** The longest that any links stood still since the last call, for want of a running thread. */

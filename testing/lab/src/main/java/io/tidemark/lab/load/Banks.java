@@ -50,7 +50,10 @@ final class Banks implements Target, AutoCloseable {
   private final List<String> seats;
   private final Watch watch;
   private final CallerTime callerTime;
-  private final Transport transport;
+
+  /** By the node that their banks keep to, so that none waits in this process for another's. */
+  private final Map<String, Transport> transports = new HashMap<>();
+
   private final List<List<TidemarkClient>> byBank = new ArrayList<>();
   private final Map<String, List<TidemarkClient>> operators = new HashMap<>();
   private final List<TidemarkClient> all = new ArrayList<>();
@@ -77,8 +80,6 @@ final class Banks implements Target, AutoCloseable {
     this.watch = watch;
     seats = placement.seats();
     List<Integer> mine = placement.banks(population);
-    transport =
-        new Transport(Math.clamp(Runtime.getRuntime().availableProcessors() * 5L / 8, 1, 6));
     int[] counts = population.apportion(clientsInAll, 1);
     allReachEveryNode =
         clients.haveFilesForAllNodes(mine.stream().mapToInt(bank -> counts[bank]).sum());
@@ -101,6 +102,9 @@ final class Banks implements Target, AutoCloseable {
       return List.of();
     }
     String region = population.region(bank);
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() * 5L / 8, 1, 6);
+    Transport transport =
+        transports.computeIfAbsent(seats.isEmpty() ? "" : place(bank), _ -> new Transport(threads));
     if (!seats.isEmpty()) {
       var pinned = clients.pinned(region, who, seats.get(bank)).transport(transport);
       List<TidemarkClient> opened = Stream.generate(pinned::build).limit(count).toList();
@@ -261,6 +265,6 @@ final class Banks implements Target, AutoCloseable {
   public void close() {
     closed = true;
     all.forEach(TidemarkClient::close);
-    transport.close();
+    transports.values().forEach(Transport::close);
   }
 }

@@ -58,6 +58,10 @@ class LinkEmulatorTest {
 
   @Test
   void nothingArrivesBeforeItsDelay() throws Exception {
+    assertThatAByteIsDelayed();
+  }
+
+  private void assertThatAByteIsDelayed() throws Exception {
     out.set(Conditions.ofRoundTrip(Duration.ofMillis(100), Duration.ZERO));
     Ends ends = connect();
     long start = System.nanoTime();
@@ -65,6 +69,14 @@ class LinkEmulatorTest {
     assertThat(ends.far().getInputStream().read()).isEqualTo(7);
     assertThat(Duration.ofNanos(System.nanoTime() - start))
         .isGreaterThanOrEqualTo(Duration.ofMillis(50));
+  }
+
+  @Test
+  void threadsThatNeverSleepKeepTheDelayToo() throws Exception {
+    var threads = new ArrayList<String>();
+    emulator.keepAwake(() -> threads.add(Thread.currentThread().getName()));
+    assertThat(threads).singleElement().asString().startsWith("link");
+    assertThatAByteIsDelayed();
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.cli.Main;
+import io.tidemark.lab.bench.rig.Layout;
 import io.tidemark.lab.cluster.Cores;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -74,7 +75,7 @@ class RigIT {
     assertThat(coresOf(node("east-1", memory))).isEqualTo(all.part(0, 1));
     assertThat(coresOf(node("east-2", memory))).isEqualTo(all.part(1, 2));
     assertThat(List.of(coresOf(node("west-1", memory)), Cores.allowed()))
-        .containsOnly(all.part(2, all.count()));
+        .containsOnly(Layout.of(all, 1).rest());
     Path data = Path.of("/proc/" + node("east-2", memory).pid(), "cwd", "data").toRealPath();
     assertThat(data.startsWith(memory)).isFalse();
 

@@ -17,6 +17,17 @@ class LayoutTest {
   }
 
   @Test
+  void theLinksGetCoresOfTheirOwnOnlyIfTheRestCanSpareThem() {
+    Layout roomy = Layout.of(Cores.parse("0-31"), 5);
+    assertThat(roomy.links()).isEqualTo(Cores.parse("10-11"));
+    assertThat(roomy.rest()).isEqualTo(Cores.parse("12-31"));
+
+    Layout tight = Layout.of(Cores.parse("0-31"), 8);
+    assertThat(tight.links().count()).isZero();
+    assertThat(tight.rest()).isEqualTo(Cores.parse("16-31"));
+  }
+
+  @Test
   void aMachineWithTooFewCoresIsRefused() {
     assertThatThrownBy(() -> Layout.of(Cores.parse("0-9"), 5))
         .hasMessageContaining("needs at least 11, and this process has 10");
