@@ -9,6 +9,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.engine.NotInMemory;
+import io.tidemark.store.txn.audit.Act;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.KeyName;
@@ -57,8 +58,10 @@ public final class MemoryReads {
     for (KeyName name : keys) {
       Table table = catalog.table(name.getTable());
       Bytes key = Wire.bytes(name.getKey());
-      // A record's rows may have retired to the archive.
-      if (table.layout() == Table.Layout.RECORD || !isAllowedUnasked(caller, table, key)) {
+      // A record's rows may have retired to the archive, and the audit trail points to them.
+      if (table.layout() == Table.Layout.RECORD
+          || table.name().equals(Act.TABLE.name())
+          || !isAllowedUnasked(caller, table, key)) {
         return null;
       }
       Row row = memory.row(table, key);

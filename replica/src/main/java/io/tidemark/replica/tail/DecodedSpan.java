@@ -10,10 +10,12 @@ import io.tidemark.log.LogReader;
 import io.tidemark.replica.Batches;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.store.data.Envelope;
+import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.txn.audit.Act;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -194,6 +196,9 @@ public final class DecodedSpan {
 
   private void decode(BatchReader batch, long term) {
     List<@Nullable Written> spaces = new ArrayList<>();
+    // An act points to rows that its transaction appended before it, selected or not.
+    boolean showsActs = selection.has(Act.TABLE.name());
+    List<LoggedRow> appended = new ArrayList<>();
     while (batch.nextTransaction()) {
       if (batch.seqno() <= afterSeqno) {
         continue;
@@ -203,11 +208,21 @@ public final class DecodedSpan {
       for (int number = 0; batch.nextWrite(); ) {
         Written target = targetOf(batch, spaces);
         number += target.table.isEmpty() ? 0 : 1;
+        boolean isNoted = showsActs && Family.ofKey(batch.keyArray()) == Family.RECORD;
+        if (target.rows == null && !isNoted) {
+          continue;
+        }
+        transaction = transaction == null ? transactionAt(batch, term) : transaction;
+        var row = new LoggedRow(transaction, number, target.table, batch);
+        if (isNoted) {
+          appended.add(row);
+        }
         if (target.rows != null) {
-          transaction = transaction == null ? transactionAt(batch, term) : transaction;
-          target.rows.add(new LoggedRow(transaction, number, target.table, batch));
+          boolean isAct = showsActs && target.table.equals(Act.TABLE.name());
+          target.rows.add(isAct ? row.asAct(appended) : row);
         }
       }
+      appended.clear();
     }
   }
 

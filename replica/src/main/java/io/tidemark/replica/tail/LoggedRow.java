@@ -1,13 +1,16 @@
 package io.tidemark.replica.tail;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Row;
 import io.tidemark.api.procedure.RowChange;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.txn.audit.PackedCall;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 
 /** A committed write to a table. Its value stays in the log entry until somebody needs it. */
 public final class LoggedRow {
@@ -39,6 +42,33 @@ public final class LoggedRow {
     valueArray = batch.valueArray();
     valueOffset = batch.valueOffset();
     valueLength = batch.valueLength();
+  }
+
+  private LoggedRow(LoggedRow same, Bytes value) {
+    transaction = same.transaction;
+    number = same.number;
+    table = same.table;
+    key = same.key;
+    appended = same.appended;
+    deleted = same.deleted;
+    valueArray = value.array();
+    valueOffset = 0;
+    valueLength = value.length();
+  }
+
+  /** This row of the audit trail as JSON, given the rows that its transaction appended. */
+  LoggedRow asAct(List<LoggedRow> appendedRows) {
+    Row json =
+        PackedCall.toJson(
+            new Row(key, asChange().value(), transaction.id()),
+            (name, wanted) ->
+                appendedRows.stream()
+                    .filter(row -> row.key.equals(wanted) && row.table.equals(name))
+                    .findFirst()
+                    .orElseThrow()
+                    .asChange()
+                    .value());
+    return new LoggedRow(this, json.value());
   }
 
   public LoggedTransaction transaction() {

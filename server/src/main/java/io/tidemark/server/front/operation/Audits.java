@@ -12,6 +12,8 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.server.front.admission.FairPool;
+import io.tidemark.server.front.admission.IdentityBudget;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.store.Snapshot;
@@ -53,13 +55,21 @@ final class Audits {
   }
 
   CompletableFuture<HistoryReply> history(ReplyChannel origin, HistoryRequest request) {
+    IdentityBudget account = origin.caller().account();
+    return ArchiveNeeded.ifSo(
+        history(origin, request, account.auditors(), new RecordScans(sources, false)),
+        () -> history(origin, request, account.archiveReaders(), new RecordScans(sources, true)));
+  }
+
+  private CompletableFuture<HistoryReply> history(
+      ReplyChannel origin, HistoryRequest request, FairPool.Lane lane, RecordScans record) {
     Bytes key = Wire.bytes(request.getKey().getKey());
     Limits.require("a key's size", key.length(), Limits.KEY_BYTES);
     int limit = Reads.rowLimit(request.getLimit());
     CompletableFuture<TxId> at = versions.committed(request.hasAt() ? request.getAt() : null);
     return Tasks.run(
         at,
-        origin.caller().account().auditors(),
+        lane,
         () -> {
           Reads.requireRoom(origin);
           try (var access = ReadRights.toCommitted(origin.caller(), sources);
@@ -68,7 +78,8 @@ final class Audits {
             access.requireKey(table, key);
             return page(
                 at.join(),
-                snapshot.revisions(table, key, limit),
+                new AuditRows(snapshot, record::replayAll)
+                    .shown(table, key, snapshot.revisions(table, key, limit)),
                 access.shownSeqnos(table, key),
                 limit);
           }

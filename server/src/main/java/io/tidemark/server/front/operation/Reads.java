@@ -118,6 +118,7 @@ final class Reads {
     Limits.require("the number of keys in a get", request.getKeysCount(), Limits.PAGE_ROWS);
     var local = get(origin, request, lane(origin.caller(), request.getKeysCount()), localRecord);
     return RecordScans.mayReplay(request)
+            || request.getKeysList().stream().map(KeyName::getTable).anyMatch(AuditRows::covers)
         ? ArchiveNeeded.ifSo(local, () -> get(origin, request, archiveLane(origin), wholeRecord))
         : local;
   }
@@ -132,12 +133,14 @@ final class Reads {
         lane,
         (access, snapshot) -> {
           GetReply.Builder reply = GetReply.newBuilder();
+          var acts = new AuditRows(snapshot, recordScans::replayAll);
           long bytes = 0;
           for (KeyName name : request.getKeysList()) {
             Table table = access.table(name.getTable(), snapshot);
             Bytes key = Wire.bytes(name.getKey());
             access.requireKey(table, key);
             Row row = mayWait ? recordScans.row(snapshot, table, key) : snapshot.row(table, key);
+            row = row == null ? null : acts.shown(table, row);
             bytes += row == null ? 0 : row.value().length();
             Limits.require("the size of the values in a get", bytes, GET_BYTES);
             reply.addValues(valueOf(row));
@@ -287,6 +290,9 @@ final class Reads {
               new PageWriter(limit, packed, key -> request.getReverse() ? key : key.successor());
           if (RecordScans.covers(table, request)) {
             recordScans.read(snapshot, table, range, request, page);
+          } else if (AuditRows.covers(table.name())) {
+            new AuditRows(snapshot, recordScans::replayAll)
+                .scan(range, Order.of(request.getReverse()), limit, page);
           } else {
             new StoredTable(table)
                 .scan(

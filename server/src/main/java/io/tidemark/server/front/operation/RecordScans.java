@@ -15,6 +15,7 @@ import io.tidemark.server.archive.Reading;
 import io.tidemark.store.AppendedSpan;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.StoredTable;
+import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchReader;
@@ -24,6 +25,8 @@ import io.tidemark.wire.v1.ScanRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -130,19 +133,43 @@ final class RecordScans {
     }
   }
 
+  /** Shows each row that the next part of the log appends, and returns where that part ends. */
+  long replayAll(long after, BiConsumer<String, Row> visitor) {
+    return replay(
+        key -> Family.ofKey(key) == Family.RECORD,
+        after,
+        Long.MAX_VALUE,
+        (key, row) -> {
+          visitor.accept(Space.ofKey(key).name(), row);
+          return true;
+        });
+  }
+
   /** Adds the range's rows from the next part of the log, and returns where that part ends. */
   private long replay(Table table, KeyRange range, long after, long through, Predicate<Row> page) {
-    Space space = Space.of(table);
+    return replay(
+        Space.of(table)::contains,
+        after,
+        through,
+        (_, row) -> !range.contains(row.key()) || page.test(row));
+  }
+
+  /** Both tests are given stored keys, in arrays that may be longer. */
+  private long replay(
+      Predicate<byte[]> isWanted, long after, long through, BiPredicate<byte[], Row> wantsMore) {
     var reader = new BatchReader();
     long last = after;
     for (LogEntry entry : committedAfter(after)) {
       byte[] payload = entry.kind() == LogEntry.Kind.DATA ? entry.payload() : Bytes.EMPTY.array();
       reader.open(new TxBatch(entry.term(), entry.firstSeqno(), entry.count(), payload));
       while (reader.next() && reader.seqno() <= through) {
-        Bytes key = space.contains(reader.keyArray()) ? Space.userKey(reader.copyKey()) : null;
-        if (key != null && reader.seqno() > after && range.contains(key)) {
-          Bytes value = Bytes.wrap(Objects.requireNonNull(reader.copyValue()));
-          if (!page.test(new Row(key, value, new TxId(entry.term(), reader.seqno())))) {
+        if (reader.seqno() > after && isWanted.test(reader.keyArray())) {
+          var row =
+              new Row(
+                  Space.userKey(reader.copyKey()),
+                  Bytes.wrap(Objects.requireNonNull(reader.copyValue())),
+                  new TxId(entry.term(), reader.seqno()));
+          if (!wantsMore.test(reader.keyArray(), row)) {
             return last; // A full page says where to go on by itself.
           }
         }

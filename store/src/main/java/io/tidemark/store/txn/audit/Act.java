@@ -1,5 +1,6 @@
 package io.tidemark.store.txn.audit;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
@@ -7,12 +8,13 @@ import io.tidemark.api.procedure.Table;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.HexFormat;
+import java.util.Base64;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One row of the audit trail, which is stored as JSON and stays for good.
+ * One row of the audit trail, which stays for good. It is stored as JSON, or as a {@link
+ * PackedCall}.
  *
  * @param by the name in the certificate; or, with the role {@code login}, a user of a machine
  * @param certificate its serial number; null for a login
@@ -40,6 +42,8 @@ public record Act(
       DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm:ss.SSS'Z'", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
 
+  private static final Base64.Encoder UNIQUE = Base64.getUrlEncoder().withoutPadding();
+
   /** An act of a certificate's holder, with no outcome yet. */
   public static Act of(
       Instant at, Principal by, String serial, @Nullable String node, String act, Bytes details) {
@@ -51,18 +55,30 @@ public record Act(
         serial,
         node,
         act,
-        (isCut ? details.slice(0, DETAILS_BYTES) : details).asUtf8(),
-        isCut ? Hashing.sha256().hashBytes(details.array()).toString() : null,
+        cut(details).asUtf8(),
+        isCut ? hash(details).toString() : null,
         null);
+  }
+
+  static Bytes cut(Bytes details) {
+    return details.length() > DETAILS_BYTES ? details.slice(0, DETAILS_BYTES) : details;
+  }
+
+  static HashCode hash(Bytes details) {
+    return Hashing.sha256().hashBytes(details.array());
   }
 
   public Act withOutcome(String text) {
     return new Act(at, by, role, certificate, node, act, details, detailsSha256, text);
   }
 
-  /** The row's key, such as {@code 2027-03-01T17:00:00.000Z/00000000000000ff}. */
+  /** The row's key, such as {@code 2027-03-01T17:00:00.000Z/AAAAAAAAAP8}. */
   public String key(long unique) {
-    return keyPrefix(at) + "/" + HexFormat.of().toHexDigits(unique);
+    return key(at, unique);
+  }
+
+  static String key(Instant at, long unique) {
+    return keyPrefix(at) + "/" + UNIQUE.encodeToString(Bytes.ofLong(unique).array());
   }
 
   /** What the keys of a millisecond start with. */

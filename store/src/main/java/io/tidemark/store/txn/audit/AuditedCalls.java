@@ -1,6 +1,5 @@
 package io.tidemark.store.txn.audit;
 
-import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Names;
@@ -9,6 +8,7 @@ import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.StoredTransaction;
+import io.tidemark.store.txn.flat.KeyAccess;
 import io.tidemark.store.window.StoredKey;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -18,6 +18,8 @@ import java.util.function.BiConsumer;
 
 /** Gives a write its row in the audit trail. The two commit together, or not at all. */
 public final class AuditedCalls {
+  private static final StoredTable TRAIL = new StoredTable(Act.TABLE);
+
   private record Written(String table, String key) {}
 
   /** The tables come first, so that they are left when the details are cut. */
@@ -30,6 +32,7 @@ public final class AuditedCalls {
    * The server's own procedures can do that without a write, as by advancing the time. It reads
    * nothing, so the row causes no conflict.
    *
+   * @param accesses those of the run
    * @param put adds a row that does not count against the transaction's limits
    */
   public static void record(
@@ -37,6 +40,7 @@ public final class AuditedCalls {
       long millis,
       boolean hasWritten,
       StoredTransaction tx,
+      List<KeyAccess> accesses,
       BiConsumer<StoredKey, byte[]> put) {
     if (!request.isFromClient()) {
       return;
@@ -45,7 +49,13 @@ public final class AuditedCalls {
     if (request.operation() instanceof Operation.Call(String procedure, Bytes arguments)
         && tx.catalog().isAudited(procedure)
         && (hasWritten || procedure.startsWith("sys."))) {
-      store(actOf(request, at, procedure, arguments), tx.requestId(), put);
+      if (tx.isOnlyRelease()) {
+        byte[] row =
+            PackedCall.pack(request.caller(), request.serial(), procedure, arguments, accesses);
+        store(at, row, arguments.concat(tx.requestId()), put);
+      } else {
+        store(actOf(request, at, procedure, arguments), tx.requestId(), put);
+      }
     } else if (request.operation() instanceof Operation.Commit commit && hasWritten) {
       List<Mutation> all = commit.mutations();
       List<Mutation> owned = all.stream().filter(AuditedCalls::mayBeAMembers).toList();
@@ -85,8 +95,12 @@ public final class AuditedCalls {
 
   /** Equal acts share a row unless {@code distinction} tells them apart. */
   private static void store(Act act, Bytes distinction, BiConsumer<StoredKey, byte[]> put) {
-    Bytes row = Json.write(act);
-    long unique = Hashing.sha256().hashBytes(row.concat(distinction).array()).asLong();
-    put.accept(new StoredTable(Act.TABLE).key(Bytes.utf8(act.key(unique))), row.array());
+    store(act.at(), Json.write(act).array(), distinction, put);
+  }
+
+  private static void store(
+      Instant at, byte[] row, Bytes distinction, BiConsumer<StoredKey, byte[]> put) {
+    long unique = Act.hash(Bytes.wrap(row).concat(distinction)).asLong();
+    put.accept(TRAIL.key(Bytes.utf8(Act.key(at, unique))), row);
   }
 }

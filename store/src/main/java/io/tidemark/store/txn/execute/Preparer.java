@@ -454,6 +454,7 @@ public final class Preparer {
             attempt.millis,
             context.readWriteSet().hasWrites(),
             context,
+            context.readWriteSet().accesses(),
             context.readWriteSet()::setBeyondLimits);
       }
       if (record.refusalToWrite(context.readWriteSet().hasWrites())

@@ -28,9 +28,12 @@ import org.junit.jupiter.api.io.TempDir;
  * them. The tests look at what is left: the audit trail, two backups, an export and the archive.
  */
 class TrustIT {
+  private static final String REFERENCE = "the first funding of the day, ".repeat(4) + "by wire";
+
   @TempDir static Path folder;
   private static Shell shell;
   private static List<JsonNode> trail;
+  private static List<String> fundOnEachInterface;
   private static Shell.Result trailForAMember;
   private static Shell.Result rotationFromAnOldCopy;
   private static String status;
@@ -58,7 +61,22 @@ class TrustIT {
       shell.ok(
           "tidemark call --dir c --as north ledger.open '{\"accounts\":[{\"account\":\"north/ops\",\"currency\":\"EUR\",\"balance\":0}]}'");
       shell.ok(
-          "tidemark call --dir c --as olga ledger.fund '{\"account\":\"north/ops\",\"currency\":\"EUR\",\"amount\":2500,\"reference\":\"first\"}'");
+          "tidemark call --dir c --as olga ledger.fund '{\"account\":\"north/ops\",\"currency\":\"EUR\",\"amount\":2500,\"reference\":\"%s\"}'"
+              .formatted(REFERENCE));
+      String fund =
+          shell
+              .ok("tidemark scan --dir c sys.audit")
+              .lines()
+              .filter(row -> row.contains("ledger.fund"))
+              .findFirst()
+              .orElseThrow();
+      String key = fund.substring(0, fund.indexOf('\t'));
+      fundOnEachInterface =
+          List.of(
+              fund,
+              shell.ok("tidemark get --dir c sys.audit " + key),
+              shell.ok("tidemark history --dir c sys.audit " + key),
+              shell.ok("tidemark feed --dir c --after 0.0 --count 4 sys.audit"));
       trailForAMember = shell.run("tidemark audit-log --dir c --as north");
       shell.ok("tidemark transfer-leader --dir c");
       shell.ok("tidemark cert revoke --dir c --name north");
@@ -117,6 +135,13 @@ class TrustIT {
     assertThat(acts.getFirst().get("details").asText()).contains(serialOf("olga"));
     assertThat(acts.get(3).get("details").asText()).contains("2500");
     assertThat(trailForAMember.output()).contains("FORBIDDEN");
+  }
+
+  @Test
+  void aTextThatOnlyTheRecordStoresIsInTheTrailOnEveryInterface() {
+    assertThat(fundOnEachInterface).allSatisfy(row -> assertThat(row).contains(REFERENCE, "olga"));
+    assertThat(trail)
+        .anySatisfy(act -> assertThat(act.get("details").asText()).contains(REFERENCE));
   }
 
   @Test
