@@ -33,6 +33,7 @@ record SharedText(int start, int length, KeyAccess row, int offset) {
   private static final int MOST_PLACES = 4;
 
   /** Part of a row's value, with a character for each byte, since strings are quick to search. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   private record Searched(KeyAccess row, byte[] value, int from, String text) {}
 
   /** The stretches, in order and apart. */
