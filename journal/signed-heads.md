@@ -64,5 +64,5 @@ Two gaps were closed: [a fork within one term, once the log there is trimmed](bu
 
 **Copies of the machines.** In one run the copies are a rehearsal. In another the cluster has moved to them, and the originals were started by mistake. Each side has the same disks and messages in both, and each has told clients Committed.
 The originals must stop in the second run, so they do in the first. A signing key that is tied to its machine shows only that the head came from other machines, which is so in both.
-`ShownHeadsTest.butAClusterThatWentBackAndHasTheSameInputsMustStop` makes that exact. It has the seed and the steps of the known issue, so each node gets the same messages, clock readings and random numbers. There the other world is the cluster's own lost past, and the cluster must stop.
+`ShownHeadsTest.aClusterThatWentBackAndHasTheSameInputsMustStop` makes that exact. It has the seed and the steps of the known issue, so each node gets the same messages, clock readings and random numbers. There the other world is the cluster's own lost past, and the cluster must stop.
 No program passes both tests. Whatever spares the originals would give up a Committed write without an operator's word, which `recover --give-up` already takes.

@@ -14,7 +14,7 @@ same tester found by reading.
 **Fix.** Notices do not pass through that rule, and both checks hold for reads with `after`. The notice has an ID of term 0, so that a token
 acknowledges it like any other.
 
-**Test.** `CutOffIT.theNoticeOfALostWriteOutlastsARestartOfItsNode` with damage, and in `PooledWritesTest`, `soDoesTheNoticeOfDamage` and
+**Test.** `CutOffIT.theNoticeOfALostWriteOutlastsARestartOfItsNode` with damage, and in `PooledWritesTest`, `theNoticeOfDamageOutlastsTheAcknowledgementOfAnotherId` and
 `aReadAfterAnOlderIdWaitsForTheWriteAfterARestart`.
 
 **Cost.** None.

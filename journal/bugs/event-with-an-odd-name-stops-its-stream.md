@@ -16,6 +16,6 @@ Kind: stall. State: fixed.
 
 **The same mistake elsewhere.** `NumbersAsStrings` had lifted the limits, but also refused half a pair, in an event or a result. It now adds its quotes in the same way.
 
-**Test.** `EventFieldsTest.anyNameThatCanBeWrittenIsPassedOn`, `andSoAreManyNamesThatAreAlike` and `NumbersAsStringsTest.onlyTheNumbersChangeWhateverTheNamesAre`.
+**Test.** `EventFieldsTest.anyNameThatCanBeWrittenIsPassedOn`, `manyNamesThatAreAlikeArePassedOn` and `NumbersAsStringsTest.onlyTheNumbersChangeWhateverTheNamesAre`.
 
 **Cost.** An event is copied twice before it is parsed. That was not timed.

@@ -46,4 +46,4 @@ transactions.
 
 At first a new leader started from its own clock, which may be up to a second behind the last one's, so a capture could
 still follow `hold_expired`. Now every node notes the latest time among the transactions that it applies, and a new
-sequencer starts from that. `DeadlinesTest.norDoesTheNextLeadersClock` was seen to fail without this.
+sequencer starts from that. `DeadlinesTest.onceOneTransactionHasFoundItPassedTheNextLeadersClockCannotFindOtherwise` was seen to fail without this.

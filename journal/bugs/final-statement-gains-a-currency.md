@@ -12,6 +12,6 @@ Kind: promise. State: fixed.
 
 **Rejected,** without being built, was a row that says when a bank got a currency. Only appended rows can hold their transaction's date, and those retire. The time of the run is up to 2 s off, and more after a clock was set back, so a final statement could still have changed.
 
-**Test.** `StatementsTest.aClosedCyclesStatementLacksACurrencyThatWasOpenedLater` and `soDoesThatOfATimeThoughTheCurrencyCameWithMoney`.
+**Test.** `StatementsTest.aClosedCyclesStatementLacksACurrencyThatWasOpenedLater` and `aStatementOfATimeLacksACurrencyThatWasOpenedLaterWithMoney`.
 
 **Cost.** Statements that were final under 0.3.0 lose their idle balances of 0, once. A program must take an absent currency for 0.

@@ -15,4 +15,4 @@ or an administrator [declares the upgrade finished](../finishing-an-upgrade.md).
 **Rejected.** A captured hold's name is in its payment. But remembered keys count in digests, and the nodes of an upgrade stand at different points, so they cannot each add them, as they do
 [request IDs](forgotten-payment-pays-again.md). A search of the payments for each new hold is unbounded.
 
-**Test.** `HoldsTest.norOfTheNameOfOneThatEndedUnderTheFirstRelease`, which failed until then. It runs on a model of the store, so `UnfinishedUpgradeTest` covers the real one, and `FrozenFormatsIT` a node on a folder of 0.1.0.
+**Test.** `HoldsTest.aLateCaptureCannotBePaidFromANewHoldNamedAsOneOfTheFirstRelease`, which failed until then. It runs on a model of the store, so `UnfinishedUpgradeTest` covers the real one, and `FrozenFormatsIT` a node on a folder of 0.1.0.

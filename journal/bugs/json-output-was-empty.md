@@ -20,4 +20,4 @@ Both errors are printed as JSON too. Such a statement gets the line of totals wi
 
 ## The test
 
-`MainTest.soIsOneThatTheParserFinds` and `StatementPrinterTest.anAccountWithNoEntriesHasItsBalanceInJson`. The import's line has no test.
+`MainTest.aMistakeThatTheParserFindsIsJsonIfThatWasAskedFor` and `StatementPrinterTest.anAccountWithNoEntriesHasItsBalanceInJson`. The import's line has no test.

@@ -34,7 +34,7 @@ Each was seen to fail without its fix.
 **Cost.** Most pages are 1,500 bytes longer. After an election, a follower's first answers wait until it hears of the term's first commit. Neither was measured.
 
 **A third gap** was found by an independent tester (a model), on real nodes at ca14e2907. In 45 hand-overs, 9 of 12,907 writes were answered without a signed head. A client shows its heads again at each change of leader, and the node signed nothing for it during that check.
-It now signs unless the session's last check failed. The test is `HeadsIT.soDoesOneThatLeavesWhileTheSessionsHeadsAreCheckedAgain`.
+It now signs unless the session's last check failed. The test is `HeadsIT.aReplyThatLeavesWhileTheSessionsHeadsAreCheckedAgainBringsItsSignedHead`.
 
 ## What is left, and why no fix is possible
 

@@ -22,5 +22,5 @@ again there. It may have lost later entries too, so the disk counts as lost: the
 
 **A crash within that second** at first left the position of the flush before, and a lone node then needed a backup. So each flush now begins by
 saving its position in a second file, `flushing`. If the log's files cannot give that position, it comes from the entries in memory.
-`DamagedStateIT.soDoesOneWhoseNodeCrashedJustAfterAFlush` shows the crash. It costs two more syncs for each flush. A flush goes on if the disk refuses
+`DamagedStateIT.aSoundStateOutlivesItsLogThoughItsNodeCrashedJustAfterAFlush` shows the crash. It costs two more syncs for each flush. A flush goes on if the disk refuses
 that file, since only a flush can free a full disk.

@@ -10,6 +10,6 @@ Kind: loss. State: fixed.
 
 **Fix.** A checkpoint's list must end with a whole record, before it is archived, restored or offered to a peer. A restore passes over a copy that fails. In a running state, a last record is damaged if its checksum fits a shorter length.
 
-**Test.** `CheckpointFilesTest.soDoesALengthInTheListOfFilesThatPassesForAnUnfinishedWrite`, which failed before.
+**Test.** `CheckpointFilesTest.aLengthInTheListOfFilesThatPassesForAnUnfinishedWriteFailsTheCheck`, which failed before.
 
 **Cost.** One more read of that file for each checkpoint.

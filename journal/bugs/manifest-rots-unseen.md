@@ -11,6 +11,6 @@ Kind: loss. State: fixed.
 **Fix.** Each node checks that file's records, and `CURRENT`, every 30 s, and repairs itself if they are damaged. A running state needs neither, so if all nodes are hit at once
 one is [put together](every-state-is-damaged.md) from them. Having RocksDB write a new list would be cheaper, but it has no call for that.
 
-**Test.** `UpkeepTest.soIsOneInTheListOfFiles`.
+**Test.** `UpkeepTest.aFlippedBitInTheListOfFilesIsFound`.
 
 **Cost.** A read of up to 16 MiB every 30 s.

@@ -10,6 +10,6 @@ Kind: hang. State: fixed.
 
 **Fix.** A chunk ends where the next one that is listed begins.
 
-**Test.** `ArchiveTest.soIsOneThatManySmallChunksFollow`, which failed before.
+**Test.** `ArchiveTest.aMissingChunkIsWrittenAgainThoughManySmallChunksFollowIt`, which failed before.
 
 **Cost.** None.

@@ -15,6 +15,6 @@ shut out for good a bank whose stolen key was revoked. `cert rotate` and `init` 
 So they now refuse while a client's copy has neither its serial number nor its name in the list. `status` adds the one that is true. If the cluster is lost, the administrator adds it, as the error says.
 Copies of nodes' certificates are passed over: later releases leave those unlisted too, and a restore revokes every old node's certificate.
 
-**Test.** `LeftoversIT.theFolderLearnsOfARevokedNameFromAStatusAndFromABackup`, seen to fail. `MainTest.norDoesOneThatTheFirstReleaseRevoked` failed until the second fix. `LeftoversIT.aStatusTellsTheFolderThatOnlyACertificateWasRevoked` shows the way out.
+**Test.** `LeftoversIT.theFolderLearnsOfARevokedNameFromAStatusAndFromABackup`, seen to fail. `MainTest.aNameThatTheFirstReleaseRevokedGetsNoNewCertificate` failed until the second fix. `LeftoversIT.aStatusTellsTheFolderThatOnlyACertificateWasRevoked` shows the way out.
 
 **Cost.** One more read for each of the two commands.

@@ -10,6 +10,6 @@ Kind: promise. State: fixed.
 
 **Fix.** A row that fits no result is listed in shares of 64 legs, as new nettings are stored. A new form of cursor points within it. Pages that were served before are unchanged.
 
-**Test.** `ListingTest.norDoesOneThatTheFirstReleaseKeptInOneRow`, seen to fail.
+**Test.** `ListingTest.aNettingThatTheFirstReleaseKeptInOneRowDoesNotBlockThePayeesListing`, seen to fail.
 
 **Cost.** Each page of `nettings` decodes its first row once more.

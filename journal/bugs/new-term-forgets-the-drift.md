@@ -10,7 +10,7 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** The answer to a hello carries its sender's clock too. Each node so measures every other all the time, and keeps the result, [also when that one reboots](reboot-forgets-the-drift.md).
 
-**Test.** `ClockDriftTest.andSoDoesTheFirstLeaseOfItsTerm`, seen to fail without the hellos' measurements. The tester's case now shows it in none of 8 tries.
+**Test.** `ClockDriftTest.theFirstLeaseOfASlowClocksTermEndsBeforeAnyoneMayVote`, seen to fail without the hellos' measurements. The tester's case now shows it in none of 8 tries.
 
 **Cost.** Peer protocol 6. A node whose clock has just stood still has shorter leases for up to 8 s, now also if it is elected in that time.
 

@@ -12,6 +12,6 @@ so the restored cluster waited for ever for a founder that the others refused.
 **Fix.** `member add`, `replace`, `cert rotate` and `init --from` refuse such a name before they change anything. For `init`, give its region another name.
 The folder does not know of a name that was revoked over HTTPS or from another copy, as a model that tried to break this fix showed. So the leader too refuses to add or replace a name that is in `sys.revoked`.
 
-**Test.** `MainTest.norDoesANodeOfThatName` and `MemberFilesTest.aNodeIsNotTakenForAClientOfTheSameName`. Both fail without the check, and `MembersIT.aNameThatOnlyTheClusterKnowsToBeRevokedIsGivenToNoNode` without the leader's.
+**Test.** `MainTest.aNodeWithARevokedNameGetsNoCertificate` and `MemberFilesTest.aNodeIsNotTakenForAClientOfTheSameName`. Both fail without the check, and `MembersIT.aNameThatOnlyTheClusterKnowsToBeRevokedIsGivenToNoNode` without the leader's.
 
 **Cost.** None.

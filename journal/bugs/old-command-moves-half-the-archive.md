@@ -14,6 +14,6 @@ Kind: loss. State: fixed.
 
 **What is left.** A node on an empty disk has no bookmark. If it is the first to use the new place, only `status` and `archive check` name the missing rows, as before. The old place still has them.
 
-**Tests.** `RecoveredArchiveTest.aPlaceToWhichOnlyTheFirstPartWasMovedIsUsedOnceItHasTheRest`, `orOnceTheRestHasBeenGivenUp` and `ArchiveMoveTest.aNodeFinishesAMoveThatLeftARecoveryBehind`.
+**Tests.** `RecoveredArchiveTest.aPlaceToWhichOnlyTheFirstPartWasMovedIsUsedOnceItHasTheRest`, `aPlaceToWhichOnlyTheFirstPartWasMovedIsUsedOnceTheRestHasBeenGivenUp` and `ArchiveMoveTest.aNodeFinishesAMoveThatLeftARecoveryBehind`.
 
 **Cost.** Each look at the archive reads the bookmark.

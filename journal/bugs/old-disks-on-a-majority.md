@@ -22,7 +22,7 @@ The fourth was claimed before, and did not work. Peers remembered what each *boo
 node can read is what it would be had all three lost power when the images were made, and that cluster must start by itself. Time does not help, as an
 outage can last as long. So any rule that waits in the first case waits after every power cut. Only something outside can tell: an archive, or a logbook on storage that is not restored with the machine.
 
-**Tests.** `LostDisksTest.andWhenAMajorityRebootsOntoOldImagesOfItsDataVolumes` and `andOntoOldImagesOfWholeMachinesIfAnotherNodeHasHeardOfALaterCommit`, `BirthMarkTest`, and
+**Tests.** `LostDisksTest.theClusterWaitsWhenAMajorityRebootsOntoOldImagesOfItsDataVolumes` and `aMajorityOnOldImagesOfWholeMachinesWaitsIfAnotherNodeHasHeardOfALaterCommit`, `BirthMarkTest`, and
 `LostMajorityIT.aNodeThatRebootsOntoACopyOfItsFolderDoesNotServeOnAsIfItLackedNothing`. Each was seen to fail without its fix.
 `LostDisksTest.andWhenNoWitnessIsLeftToShowIt` is the open case, marked as a known issue.
 

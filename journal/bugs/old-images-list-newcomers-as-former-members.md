@@ -12,7 +12,7 @@ committed beside it, though `node.toml` listed the newcomers.
 **Fix.** Callers, former members and the entries of `node.toml` carry their generations, and a machine is a newcomer if its generation is above the former member's. Each report names the newcomers that its sender knows of.
 The file `callers` keeps those that were turned away. It is written within 2 s, and emptied once the node has a lease, because its log then lists all members.
 
-**Tests.** `OutvotedFoundersTest.orAsFormerMembers`, seen to fail without the fix, and `andOneCallToOneOfThemIsEnough`. `theMachinesThatHaveLeftHoldUpNobodyThoughTheyCall` guards the rest. `KeptCallersTest` and `AdmissionTest` test the parts.
+**Tests.** `OutvotedFoundersTest.oldFoundersWaitIfTheirImagesListTheNewcomersAsFormerMembers`, seen to fail without the fix, and `oneCallOfFormerMembersToOneOldFounderMakesThemAllWait`. `theMachinesThatHaveLeftHoldUpNobodyThoughTheyCall` guards the rest. `KeptCallersTest` and `AdmissionTest` test the parts.
 
 **Cost.** Peer protocol 7, one file, and the setting `generation`, which the tools write. A name that was never a member's now blocks the roll call of all, even if only one `node.toml` has it. Taking it out needs no restart.
 

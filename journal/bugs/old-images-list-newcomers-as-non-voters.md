@@ -12,7 +12,7 @@ With the third they confirmed each other, and the write's ID was Invalid. When t
 **Fix.** A roll call awaits the non-voters too, and may leave out one that has been silent for 1 s. For no answer to show a later change, about half of the voters must have lost data. With one more voter those are still no minority, and with two they can be.
 A non-voter that answers with nothing newer cannot be a voter, because a staged node now votes only once its own disk holds the list that stages it.
 
-**Tests.** In `OutvotedFoundersTest`, `andIfTheImagesListTheNewcomersAsNonVoters`, `andAnOperatorCanGiveUpTwo` and `aNodeVotesOnlyOnceItsOwnDiskShowsThatItIsStaged` were seen to fail without the fix.
+**Tests.** In `OutvotedFoundersTest`, `oldFoundersWaitIfTheirImagesListTheNewcomersAsNonVoters`, `afterAPowerCutAnOperatorCanGiveUpTwoNonVotersThatAreDown` and `aNodeVotesOnlyOnceItsOwnDiskShowsThatItIsStaged` were seen to fail without the fix.
 `afterAPowerCutNobodyWaitsForOneNonVoterThatIsDown` and `aSingleNonVoterIsHeardIfItRuns` guard the rest.
 
 **Cost.** After a majority's reboot, one non-voter that is down costs 1 s. With two down, the cluster waits for one of them or for `recover`.

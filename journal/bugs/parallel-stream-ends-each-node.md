@@ -19,6 +19,6 @@ No brake reaches such a thread inside the JDK. So the watcher also adds up what 
 
 **What is left.** Allocation inside one call of the JDK or in an initialiser can still end or stall the first node, and a loop on another thread is not stopped.
 
-**Tests.** `ApplicationLoaderTest.aRunsOtherThreadsFailOnlyIfTheHeapStaysFull`, `otherThreadsThatFindRoomAreAThreatOnlyIfTheyObeyNoBrake` and `aLongMethodIsStoppedToo`.
+**Tests.** `ApplicationLoaderTest.aRunsOtherThreadsFailOnlyIfTheHeapStaysFull`, `otherThreadsThatFindRoomAreAThreatOnlyIfTheyObeyNoBrake` and `anEndlessRunInALongMethodIsStopped`.
 
 **Cost.** Each brake reads two more words, and on other threads it costs some nanoseconds. Nothing says for which run a thread works. So if a node dies in such a call, a sound one that ran beside it is barred too.

@@ -21,7 +21,7 @@ damage that shows twice counts. A lone node without its state first checks its l
 **Second fix.** Such a cut is provisional (`ProvisionalCut`). A file marks it, and no segment is deleted or reused until the node takes an entry or is confirmed, which needs a peer's log or `recover`. Until then a start drops the empty
 segments made since, and reads the old ones again. The running node repeats the failed read every 2 s, and opens its storage again once it works. A really bad sector on one node of several is mended as before.
 
-**Its tests.** `StartupRecoveryTest.oneSectorThatCanBeReadAgainLaterCostsNothing` was the known issue. `PassingErrorTest.aCutIsTakenBackOnceTheSectorCanBeRead`, with power cuts, `soIsOneThatMadeTheLogGoOnFromTheEngine`
+**Its tests.** `StartupRecoveryTest.oneSectorThatCanBeReadAgainLaterCostsNothing` was the known issue. `PassingErrorTest.aCutIsTakenBackOnceTheSectorCanBeRead`, with power cuts, `aCutThatMadeTheLogGoOnFromTheEngineIsTakenBack`
 and `PassingReadErrorIT.logsThatAreCutAtAStartComeBackWhole`, on one node and three, fail without it.
 
 **Its cost.** The entries come back, but the disk still counts as lost, so a lone node or a majority waits for `recover`. Given after the node has taken its log back, that loses nothing; given before, it loses the rest.

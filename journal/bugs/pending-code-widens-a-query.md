@@ -16,6 +16,6 @@ Kind: security. State: fixed.
 
 **Not taken.** Holding back only the Pending answer. A procedure's error goes out at once, whatever the caller waits for, and its message can show as much as a result. Running the old code is not possible, since the indexes at the head are the new version's.
 
-**Test.** `ReadsTest.norDoesTheNewCodeOfAnOldQuery`, seen to fail without the fix, `norDoesNewCodeThatAnotherApplicationsQueryCalls`, `norDoesAnIndexWhoseExtractorIsOnlyPending`, `norWhenAnotherApplicationsQueryReadsIt`, and `UpgradesTest.aMembersCallGetsNoResultOfCodeThatIsOnlyPending`. `aQueryThatFindsNothingAtTheWatermarkStillAnswers` had used a change of code to stand for a Pending row, and now has such a row.
+**Test.** `ReadsTest.thePendingCodeOfAnOldQueryAnswersNoMember`, seen to fail without the fix, `pendingCodeThatAnotherApplicationsQueryCallsAnswersNoMember`, `anIndexWhoseExtractorIsOnlyPendingAnswersNoMember`, `aPendingIndexAnswersNoMemberThroughAnotherApplicationsQuery`, and `UpgradesTest.aMembersCallGetsNoResultOfCodeThatIsOnlyPending`. `aQueryThatFindsNothingAtTheWatermarkStillAnswers` had used a change of code to stand for a Pending row, and now has such a row.
 
 **Cost.** Members' calls, current queries and current reads of indexes of an application are refused, and can be retried, for the round trip in which its activation commits.

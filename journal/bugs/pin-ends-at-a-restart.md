@@ -20,7 +20,7 @@ A tester at f571b86 found a third: the state that is [kept for a pin](pin-ends-a
 The others learn nothing from a node that is cut off, and forget after ten minutes. Such a node keeps the version, but may lose the log after it.
 
 **Test.** `ClientIT.aPinOutlastsARestartOfItsNode`. Without the fix it fails early, waiting for the file.
-`DamagedStateIT.aPinAndTheLogAfterItOutlastTheLossOfItsNodesState`, and `andARestartAfterThat` and `aPeersPinHoldsHistoryAndIsNotPassedOn` in `RetentionTest`.
+`DamagedStateIT.aPinAndTheLogAfterItOutlastTheLossOfItsNodesState`, and `aPinOutlastsARestartAfterTheInstallOfACheckpointThatLacksItsVersion` and `aPeersPinHoldsHistoryAndIsNotPassedOn` in `RetentionTest`.
 The first of those was seen to get `TOO_OLD` when no pin is told to the peers and its wait for their file is left out, and the last when none is held for them.
 
 **Cost.** A new file in the data folder. After a restart, an abandoned pin holds history for 10 minutes.

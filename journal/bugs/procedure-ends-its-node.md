@@ -14,6 +14,6 @@ Kind: crash. State: open, for code inside the JDK, on other threads or in an ini
 Those classes cannot be rewritten in the same way, since the node shares them, and a stop inside a shared map or lock would spoil it for everybody. Only a process for each application would cure that.
 An independent tester (a model) also filled the heap from a class's initialiser, which the brake spares on purpose, and from a parallel stream. The second has [its own page](parallel-stream-ends-each-node.md), and no fix for the first has been tried.
 
-**Test.** `ProceduresIT.norDoesOneThatFillsItBitByBit`, and `ApplicationLoaderTest.anEndlessRunGivesItsThreadBack` and `codeThatWouldEndTheProcessThrowsAndTheRestRunsAsWritten`. `aRunIsStoppedInsideTheJdkToo` and `aRunIsStoppedInAnInitialiserAndOnItsOtherThreadsToo` are expected to fail.
+**Test.** `ProceduresIT.aCallThatFillsTheHeapBitByBitKillsNoNode`, and `ApplicationLoaderTest.anEndlessRunGivesItsThreadBack` and `codeThatWouldEndTheProcessThrowsAndTheRestRunsAsWritten`. `aRunIsStoppedInsideTheJdkToo` and `aRunIsStoppedInAnInitialiserAndOnItsOtherThreadsToo` are expected to fail.
 
 **Cost.** One read of a flag for each call and each turn of a loop in a jar's code. That tester saw a knapsack over `int[]` take 3.5 times as long, so a `CountedLoop` of plain arithmetic now has no brake.

@@ -23,4 +23,4 @@ The fear was that every older receipt, of any application, would search up to fi
 
 **Cost.** In a cluster with such a table, a receipt from before that table's last declaration reads one entry of the log or the archive. If neither has it, it reads the table's old rows, unless `under` narrows that.
 
-**Test.** `ApplicationUpgradeIT.aRowThatWasPutBeforeItsTableBecameARecordIsRestated` and `andAlsoIfItsTransactionAppendedAnother`, which was a known issue, `CommittedRowsTest` and `PutRowSearchesTest`.
+**Test.** `ApplicationUpgradeIT.aRowThatWasPutBeforeItsTableBecameARecordIsRestated` and `aRowThatWasPutIsRestatedThoughItsTransactionAppendedAnother`, which was a known issue, `CommittedRowsTest` and `PutRowSearchesTest`.

@@ -10,7 +10,7 @@ Kind: wrong answer. State: fixed.
 
 **Fix.** A boot that has not been measured starts from the worst drift that is proved of any member, its own last boot included. Its own measurements then narrow that.
 
-**Tests.** `ClockDriftTest.andOneThatRestsOnAFollowerThatHasJustRebooted`, in both forms, seen to fail without the fix. `leasesAreWholeAgainIfTheRebootHasMendedAFollowersClock` guards the way back.
+**Tests.** `ClockDriftTest.aLeaseThatRestsOnAFollowerThatHasJustRebootedEndsBeforeAnyoneMayVote`, in both forms, seen to fail without the fix. `leasesAreWholeAgainIfTheRebootHasMendedAFollowersClock` guards the way back.
 
 **Cost.** Only where a drift has been proved: leases that rest on a new boot are as short as the shortest, from half a second to 8 s.
 

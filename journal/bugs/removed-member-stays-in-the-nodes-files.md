@@ -10,6 +10,6 @@ Kind: promise. State: fixed.
 
 **Fix.** It writes them if any `node.toml` has it.
 
-**Test.** `MemberCommandTest.andLeavesTheNodesFilesThoughTheInventoryNeverListedIt`, seen to fail without the fix.
+**Test.** `MemberCommandTest.aRemovedMemberLeavesTheNodesFilesThoughTheInventoryNeverListedIt`, seen to fail without the fix.
 
 **Cost.** None.

@@ -14,7 +14,7 @@ Kind: wrong answer. State: fixed.
 a first call whose Pending debit the body had just read, which is the usual state after `UNKNOWN`. Now every exception but `ROLLED_BACK` leads to the look-up, and that waits until the version which the body read is final. If it is Invalid, the body runs again.
 
 **So was the second.** At e81c006 a third model threw a checked exception, as Kotlin does freely, and an `AssertionError`. Only `RuntimeException` was caught, also where a try in doubt makes the answer `UNKNOWN`. Now anything is
-(`RepeatedTransactTest.norDoesAFailedAssertion`, seen to fail).
+(`RepeatedTransactTest.aFailedAssertionInARepeatHidesNoEarlierOutcome`, seen to fail).
 
 **Rejected.** Cancelling the ID, which would also stop an earlier attempt that is still on its way. It would use the ID up at the first lack of funds. Such an attempt commits only if all that it read is unchanged, and on those values the body had not thrown.
 

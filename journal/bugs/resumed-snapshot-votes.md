@@ -50,8 +50,8 @@ under Firecracker, and read in the kernel's drivers. No machine was snapshotted.
 Code for the last could not have been run against the device, and would do nothing on a default install, so none was written. Where it becomes usual, the witness should keep the counter, and
 `HardState.restartIfOutdated` should compare it at each step.
 
-**Tests.** `MovedMemberTest.aResumedSnapshotDoesNotVoteIfAPeerHasSinceHeardWhatItHeld` and `norIfAPeerHasOnlyJustHeardOfTheCommit` failed before their fixes.
-`norIfNoneHas` is the open case, marked as a known issue, and `butIfItWasNeverSetBackTheyMustElect` is its twin. They restore the disk and the witness, and start a new process.
+**Tests.** `MovedMemberTest.aResumedSnapshotDoesNotVoteIfAPeerHasSinceHeardWhatItHeld` and `aResumedSnapshotDoesNotVoteIfAPeerHasOnlyJustHeardOfTheCommit` failed before their fixes.
+`norIfNoneHas` is the open case, marked as a known issue, and `twoNodesThatWereNeverSetBackMustElect` is its twin. They restore the disk and the witness, and start a new process.
 
 **Cost.** One number for each member in those messages.
 
@@ -86,7 +86,7 @@ Only the hypervisor knows the difference, and the table above says why a service
 The same holds for a frozen clock if the lost time is within the margin, or if b has never heard from this boot of c, nor of what it held.
 
 **Failed try,** at 89a6f645. Every gap of a second in a node's steps, or since its witness's last reading, counted as a reboot. `ResumedSnapshotTest.thePairWaitsAlsoWithNoHeadInReach`, which is run 1 and the known issue, then passed.
-`LostTimeTest.aPauseOfTheProcessCausesNoDoubt` and `MovedMemberTest.butIfItWasNeverSetBackTheyMustElect`, in which only the process was away, found no leader.
+`LostTimeTest.aPauseOfTheProcessCausesNoDoubt` and `MovedMemberTest.twoNodesThatWereNeverSetBackMustElect`, in which only the process was away, found no leader.
 
 **Fix.** While only the process is paused, the rest of its machine runs, as a model that checked this page pointed out. So the node needs a count that goes on without it, and does not make up for lost time.
 
@@ -111,7 +111,7 @@ So does a process that is killed before its first step after the return. A runni
 A stopped node that counted as rebooted was the failed try above. The switches of the kernel's thread `kcompactd0` were measured as a pulse of the whole machine. They came twice a second, but once in half an hour the thread slept for 32 s, which would have cost a sound node its vote.
 
 **Failed try: a pulse that outlives the process,** at 26c791418. The witness kept the last reading of the pulse and the clock, and the next process went on from that.
-In the simulator, whose pulse belongs to the machine, a pair then waited after a snapshot of a minute, and `butIfItWasNeverSetBackTheyMustElect` still passed. The known issue still failed, since its snapshot is about a second old.
+In the simulator, whose pulse belongs to the machine, a pair then waited after a snapshot of a minute, and `twoNodesThatWereNeverSetBackMustElect` still passed. The known issue still failed, since its snapshot is about a second old.
 
 On a real kernel, nothing kept the count without a process.
 

@@ -10,6 +10,6 @@ Kind: security. State: fixed.
 
 **Fix.** It ends an open line first. Blank lines, and blanks around a key or a service name, are passed over: they hid a revoked name too, and `recover` refused them.
 
-**Test.** `MainTest.norAfterTheListOfRevocationsWasEdited`, seen to fail without the fix.
+**Test.** `MainTest.aRevokedNameGetsNoNewCertificateAfterTheListOfRevocationsWasEdited`, seen to fail without the fix.
 
 **Cost.** None. A line that has already fused must be split by hand.

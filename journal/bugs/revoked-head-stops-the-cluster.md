@@ -17,6 +17,6 @@ Now no certificate endorses that key. A node cosigns each shared head with its k
 
 **Wrong guess.** This page said that a fix must void the heads of 0.3.0, or fail that release's clients. It assumed that the endorsed key must be the one that signs receipts.
 
-**Tests.** `HeadVerifierTest.noLineOfALaterCertificateRevivesAHeadOfARevokedOne`, and `HeadVerifierTest.norOneThatTheVotersKeyHasSigned`, which was a known issue.
+**Tests.** `HeadVerifierTest.noLineOfALaterCertificateRevivesAHeadOfARevokedOne`, and `HeadVerifierTest.noLineOfALaterCertificateRevivesAHeadThatTheRevokedVotersKeySigned`, which was a known issue.
 
 **Cost.** One more signature for each shared head, which is about three a second. Each certificate that a node used under 0.3.0 has endorsed the lasting key, so all of those must be revoked.

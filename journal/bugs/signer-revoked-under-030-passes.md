@@ -10,6 +10,6 @@ Kind: security. State: fixed for a cluster that was never restored. Another need
 
 **Fix.** A check also goes by the folder's own list, and `init --from` adds that to the successor's record. That holds only for the first incarnation. In a later one's folder the list also has all of the parent's nodes, whose backups are sound, and only the cluster's table tells them apart.
 
-**Test.** `RevokedSignerIT.soItDoesBeforeAnyStatusAndInTheFoldersThatAreMadeThen`, whose three cases failed before.
+**Test.** `RevokedSignerIT.aListedRevocationCountsBeforeAnyStatusAndInTheFoldersThatAreMadeThen`, whose three cases failed before.
 
 **Cost.** None.

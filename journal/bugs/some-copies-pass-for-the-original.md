@@ -12,7 +12,7 @@ called Committed writes Invalid. A copy that 0.1.0 wrote passed too, even into a
 **Fix.** The machine's [logbook](../logbook.md) shows that the folder once held more, whatever tool or release made the copy. That note is up to 100 ms late, so the mark also has a symbolic link
 now, which `cp` makes anew even in place.
 
-**Tests.** `BirthMarkTest.soDoesAFolderThatACopyOfThisVeryStartIsWrittenOver`, and on a real node `LostMajorityIT.aNodeWhoseLogbookShowsMoreNeitherServesOnNorFoundsAgain`. Each failed without its part of the fix.
+**Tests.** `BirthMarkTest.aFolderShowsAsACopyIfACopyOfThisVeryStartIsWrittenOverIt`, and on a real node `LostMajorityIT.aNodeWhoseLogbookShowsMoreNeitherServesOnNorFoundsAgain`. Each failed without its part of the fix.
 
 **Cost.** The logbook's, and one more name in `log/`.
 

@@ -11,7 +11,7 @@ The images and the third voter then committed beside it, though both newcomers r
 
 **Fix.** Any machine that proves its name in a handshake, in either direction, is remembered unless `node.toml` has that name with the same or a later generation. Who is let in has not changed.
 
-**Tests.** `AdmissionTest.soIsALaterMachineOfANameThatItLists` and `andOneThatAnswersAtAListedAddress` failed before. Its other cases use only generation 0, and the simulator's stale files list only founders, which hid this.
-`OutvotedFoundersTest.evenIfTheirConfigurationStillListsTheFormerMembers` and `whoHoldUpNobodyByThemselves` guard the roll call's part. They passed before, as simulated links have no handshake. On real nodes the founders now wait.
+**Tests.** `AdmissionTest.aLaterMachineOfAListedNameIsRememberedForTheRollCall` and `aStrangerThatAnswersAtAListedAddressIsRememberedForTheRollCall` failed before. Its other cases use only generation 0, and the simulator's stale files list only founders, which hid this.
+`OutvotedFoundersTest.oldFoundersWaitAfterACallThoughTheirConfigurationStillListsTheFormerMembers` and `whoHoldUpNobodyByThemselves` guard the roll call's part. They passed before, as simulated links have no handshake. On real nodes the founders now wait.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Kind: promise. State: fixed.
 
 **Fix.** The embedded store's transactions are spared it too. A node's calls are still charged, since they hold keys and threads that other banks need.
 
-**Test.** `RunningClockTest.norIsAnEmbeddedTransaction`.
+**Test.** `RunningClockTest.anEmbeddedTransactionThatWaitsForAProcessorIsNotBlamed`.
 
 **Cost.** Each thread that writes reads `/proc` once in 50 ms.

@@ -12,6 +12,6 @@ Kind: loss. State: fixed.
 
 **The same mistake elsewhere.** Without a record, the cluster's last term stood for the time of its restore. Any jump of the term makes that too late, so the restore's own mark is read.
 
-**Tests.** `AbandonedRestoreTest.butNotIfTheClusterWasArchivingAllAlong` and `aLateTermDoesNotMakeAClusterSeemYounger` failed without the fix.
+**Tests.** `AbandonedRestoreTest.aTimeBeforeALateTakeOverCountsInTheSuccessorIfThatWasArchivingAllAlong` and `aLateTermDoesNotMakeAClusterSeemYounger` failed without the fix.
 
 **Cost.** One more listing at a take-over.

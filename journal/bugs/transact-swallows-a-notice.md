@@ -12,6 +12,6 @@ apart.
 
 **Fix.** The error itself is marked as a notice, whichever read throws it. If `transact` has to answer `UNKNOWN` instead, the notice is owed again.
 
-**Test.** `ReadsTest.norDoesOneWhoseBodyReadsThroughTheClient`.
+**Test.** `ReadsTest.aTransactionThatReadsThroughTheClientDoesNotSwallowTheNoticeOfAnInvalidWrite`.
 
 **Cost.** None.

@@ -31,7 +31,7 @@ A node has no hashes of entries that it skipped with a copy of the state, or who
 **Fix.** It now asks all members, and takes the first answer that is not "unknown". The question names the asker's own head, and a peer answers only if its log contains that. So the hashes of another side of a fork cannot stop a sound cluster.
 If no peer can tell within 1 s, the head passes. Refusing it would let one member that is down shut an idle client out.
 
-**Tests.** `ReissuedIdsTest.andAlsoByANodeThatHasSinceBeenRebuilt` was the known issue, and the two tests after it have the silent peer and the other side. `StateTransferIT.anEmptyReplacementCatchesUpFromACheckpointWhileWritesGoOn` has real nodes.
+**Tests.** `ReissuedIdsTest.aForkWithinATermIsSeenByANodeThatHasSinceBeenRebuilt` was the known issue, and the two tests after it have the silent peer and the other side. `StateTransferIT.anEmptyReplacementCatchesUpFromACheckpointWhileWritesGoOn` has real nodes.
 
 **Cost.** Such a head waits for a round trip, or for 1 s if no peer knows and one is down. The peers have a new topic, which is used once the upgrade from 0.3.0 is finished.
 

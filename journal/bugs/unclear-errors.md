@@ -18,7 +18,7 @@ reports, and were not run on 0.1.0.
 | In `transact`, a read after `add` threw | `ClientIT.aTransactionReadsWhatItHasAdded` |
 | `init` wrote Arabic digits, and kept a host's final dot | `SetUpIT.whatInitWroteIsReadableInAnyLocaleAndNamesHostsAsTlsDoes` |
 | A full witness folder stopped the start, unnamed | `WitnessTest.aFolderThatCannotTakeTheFileCostsOnlyTheWitness` |
-| A jar without its services file was skipped | `JarLibraryTest.soDoesAnApplicationWithoutItsServicesFileBesideOneThatHasIt` |
+| A jar without its services file was skipped | `JarLibraryTest.anApplicationWithoutItsServicesFileStopsTheStartBesideOneThatHasIt` |
 | A serial number in decimal revoked another certificate | `CommandsIT.aBankKeepsItsOwnKeyAndIsShutOutByItsSerialNumberInDecimal` |
 | `backup -` made a file of that name | `StateTransferIT.aBackupBecomesANewClusterThatKeepsItsIdsAndCallsLaterOnesLost` |
 | A digest was Base64 in one place and hexadecimal in another | `HttpsIT.aBackupHasTheDigestOfEveryReplica` |

@@ -10,6 +10,6 @@ Kind: security. State: fixed, unless the bucket refuses overwrites.
 
 **Fix.** The check that mends revocations each minute, and at each `archive sync`, replaces a restore's object with the cluster's own.
 
-**Test.** `RecoveredArchiveTest.butItTakesOneThatAnAdministratorHasRevokedSinceThatRestoreWasUndone`.
+**Test.** `RecoveredArchiveTest.aRecoveryTakesACertificateThatAnAdministratorRevokedAfterARestoreWasUndone`.
 
 **What is left.** `cert revoke` can return up to a minute before the object is replaced. A bucket that refuses overwrites keeps the restore's object (`andAlsoInABucketThatRefusesOverwrites`, which is expected to fail). Nothing was tried for that, as it needs a second name for the object, and so a new format.

@@ -16,6 +16,6 @@ So there are two hashes now. No digest has those IDs. A backup's hash has them, 
 
 **Rejected.** Leaving the IDs out only at versions after the upgrade. The earlier versions would still differ, and a backup's hash would stop being the digest in clusters that have no such replica.
 
-**Tests.** `ForgottenPaymentsTest.aReplicaThatNeverSweptComparesEqualToOneThatDid`, seen to fail without the fix. `andItsWholeDigestIsTheSameToo` failed until the second fix. They load the states by hand, and do not run 0.1.0.
+**Tests.** `ForgottenPaymentsTest.aReplicaThatNeverSweptComparesEqualToOneThatDid`, seen to fail without the fix. `aReplicaThatNeverSweptHasTheSameWholeDigestAsOneThatDid` failed until the second fix. They load the states by hand, and do not run 0.1.0.
 
 **Cost.** `compare` no longer covers those IDs in a cluster that never swept.

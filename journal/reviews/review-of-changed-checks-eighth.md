@@ -10,14 +10,14 @@ No test was turned round, no fault test was given an easier limit, timing, workl
 | `ArchiveOwnerIT.aRehearsalWithoutAMajorityTakesNothingOver` | It was weaker. A take-over that times out now exits with 5, and the test took any code but 0, even that of a mistyped command. It now takes only 1 and 5. |
 | `UpgradesTest.aTypeOfEventThatAnEarlierReleaseLeftOutIsKnownToBeMissing` | It had lost the case just before the type was left out, which is back. The case after it is stricter. |
 | The two former known issues of `UpgradesTest` | They keep their assertions. Their helper now makes the log's changes itself, so only `UpgradedEventsIT` shows that the product reads them. That has no case whose jar is gone. |
-| `ReissuedIdsTest.andAlsoByANodeThatHasSinceBeenRebuilt` | It is stricter. The case in which every node was rebuilt is a new known issue. |
+| `ReissuedIdsTest.aForkWithinATermIsSeenByANodeThatHasSinceBeenRebuilt` | It is stricter. The case in which every node was rebuilt is a new known issue. |
 | `ArchiveAccessTest.norIfEveryMachineWasReplaced` | It passes with revocations added to its story. The story without them stays a known issue, `norIfTheArchiveHasMissedThat`. |
 | The other changes to `ArchiveAccessTest` and `DismissalsTest` | They follow the split of asking from stopping. `OldNodesTest` checks the two together. |
 | The take-over with an unmounted archive in `ArchiveOwnerIT` | It is stricter. It requires a refusal first, and then the old behaviour once the operator vouches. |
 | `FailureHandlerTest`, `ReadsTest`, `ResendsTest`, `CountedLoopTest` and `MixedCluster` | They are as strict. |
 | The planted bugs `reply-before-apply` and `index-rule-of-pending-version` | Each plants the same fault in the changed code. |
 
-The changes up to a72d8e62 were read later. They only add cases, and weaken nothing. `HeadsIT.soDoesOneThatLeavesWhileTheSessionsHeadsAreCheckedAgain` skips itself if it loses its race, so it may pass without showing anything.
+The changes up to a72d8e62 were read later. They only add cases, and weaken nothing. `HeadsIT.aReplyThatLeavesWhileTheSessionsHeadsAreCheckedAgainBringsItsSignedHead` skips itself if it loses its race, so it may pass without showing anything.
 
 Another model read the changes from there to 29ffe3ee, which only add lines to tests. It also read the one line that the first reader had added to `EditedBackupTest`, which takes the step that `cert revoke` now takes, and changes no assertion.
 

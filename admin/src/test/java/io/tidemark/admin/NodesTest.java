@@ -55,7 +55,7 @@ class NodesTest {
   }
 
   @Test
-  void norIsOneThatFewerFollowThoughAnotherFolderRevokedIt() throws IOException {
+  void aLeaderThatFewerFollowIsNotAskedThoughOnlyAnotherFolderRevokedIt() throws IOException {
     var _ = start("real", "real", 2);
     var _ = start("follower", "real", 2);
     var _ = start("shut-out", "shut-out", 9);

@@ -40,7 +40,7 @@ class MainTest {
   }
 
   @Test
-  void soIsOneThatTheParserFinds() {
+  void aMistakeThatTheParserFindsIsJsonIfThatWasAskedFor() {
     assertThat(run("get", "--nonsense", "t", "--", "--json")).isEqualTo(2);
     assertThat(out.toString()).isEmpty();
 
@@ -63,7 +63,8 @@ class MainTest {
   }
 
   @Test
-  void norAfterTheListOfRevocationsWasEdited(@TempDir Path folder) throws IOException {
+  void aRevokedNameGetsNoNewCertificateAfterTheListOfRevocationsWasEdited(@TempDir Path folder)
+      throws IOException {
     String dir = folder.toString();
     assertThat(run("init", "--dir", dir, "a=a.invalid")).isZero();
     assertThat(run("cert", "issue", "--dir", dir, "west")).isZero();
@@ -78,7 +79,7 @@ class MainTest {
   }
 
   @Test
-  void norDoesANodeOfThatName(@TempDir Path folder) throws IOException {
+  void aNodeWithARevokedNameGetsNoCertificate(@TempDir Path folder) throws IOException {
     String dir = folder.resolve("old").toString();
     String next = folder.resolve("new").toString();
     assertThat(run("init", "--dir", dir, "--no-archive", "a=a.invalid,b.invalid")).isZero();
@@ -109,7 +110,8 @@ class MainTest {
 
   /** A name that 0.1.0 may have revoked is neither renewed nor restored until the folder knows. */
   @Test
-  void norDoesOneThatTheFirstReleaseRevoked(@TempDir Path folder) throws IOException {
+  void aNameThatTheFirstReleaseRevokedGetsNoNewCertificate(@TempDir Path folder)
+      throws IOException {
     String dir = folder.toString();
     assertThat(run("init", "--dir", dir, "a=a.invalid")).isZero();
     assertThat(run("cert", "issue", "--dir", dir, "north")).isZero();

@@ -107,7 +107,8 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
-  void norDoesOneWhoseBodyReadsThroughTheClient() throws Exception {
+  void aTransactionThatReadsThroughTheClientDoesNotSwallowTheNoticeOfAnInvalidWrite()
+      throws Exception {
     loseWrite("1.5");
     var runs = new AtomicInteger();
 

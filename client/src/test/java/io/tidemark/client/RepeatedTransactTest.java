@@ -36,7 +36,7 @@ class RepeatedTransactTest extends ClientFixture {
   }
 
   @Test
-  void norDoesAFailedAssertion() throws Exception {
+  void aFailedAssertionInARepeatHidesNoEarlierOutcome() throws Exception {
     var repeated =
         repeat(
             _ -> {

@@ -90,7 +90,7 @@ class HoldsTest extends LedgerFixture {
 
   /** A late capture cannot be paid from a new hold whose name was last used under 0.1.0. */
   @Test
-  void norOfTheNameOfOneThatEndedUnderTheFirstRelease() {
+  void aLateCaptureCannotBePaidFromANewHoldNamedAsOneOfTheFirstRelease() {
     hold("a/h", 10, null);
     store.call(A, Ledger.RELEASE, new Release("a/h"));
     store.forgetKeys();

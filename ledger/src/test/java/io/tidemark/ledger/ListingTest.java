@@ -137,7 +137,7 @@ class ListingTest extends LedgerFixture {
   }
 
   @Test
-  void norDoesOneThatTheFirstReleaseKeptInOneRow() {
+  void aNettingThatTheFirstReleaseKeptInOneRowDoesNotBlockThePayeesListing() {
     List<Leg> legs = new ArrayList<>();
     List<Bytes> keys = new ArrayList<>();
     for (int count : List.of(1, 9000, 3000, 100)) {

@@ -64,7 +64,7 @@ class QuietPollersTest extends LedgerFixture {
 
   @ParameterizedTest
   @EnumSource
-  void andSoIsOneWhoseSealWasRolledBack(Poller poller) {
+  void aPollerWhoseSealWasRolledBackIsRefused(Poller poller) {
     Retired sealed = store.seal();
     var _ = poll(poller);
     store.moveToTerm(2);

@@ -187,7 +187,7 @@ class StatementsTest extends LedgerFixture {
   }
 
   @Test
-  void soDoesThatOfATimeThoughTheCurrencyCameWithMoney() {
+  void aStatementOfATimeLacksACurrencyThatWasOpenedLaterWithMoney() {
     Instant start = store.now;
     var query = new Statements.Query(null, "a", null, null, start.plusSeconds(10), null, null);
     payAt(start, 1, 10);

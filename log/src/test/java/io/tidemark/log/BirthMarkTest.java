@@ -46,7 +46,7 @@ class BirthMarkTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"-a", "-r", "-rp"})
-  void soDoesAFolderThatACopyOfThisVeryStartIsWrittenOver(String how) throws Exception {
+  void aFolderShowsAsACopyIfACopyOfThisVeryStartIsWrittenOverIt(String how) throws Exception {
     var original = new BirthMark(root.resolve("a"));
     original.renew();
     run("cp", how, "a", "copy");

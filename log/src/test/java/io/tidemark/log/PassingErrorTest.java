@@ -50,7 +50,7 @@ class PassingErrorTest {
   }
 
   @Property(tries = 200)
-  void soIsOneThatMadeTheLogGoOnFromTheEngine(@ForAll long seed) {
+  void aCutThatMadeTheLogGoOnFromTheEngineIsTakenBack(@ForAll long seed) {
     var node = new Node(TINY, 30, seed);
     long flushed = node.written.get(node.random.nextInt(30)).lastSeqno();
     LogPosition engine = node.log.reader().positionAt(flushed);
@@ -218,7 +218,7 @@ class PassingErrorTest {
   }
 
   @Property
-  void norDoesOneThatAStartMeets(
+  void aPassingErrorThatAStartMeetsCostsNoEntries(
       @ForAll @IntRange(max = 3) int segment, @ForAll boolean isInTheHeader) {
     var node = new Node(ROOMY, 900, 1);
     String victim = node.segments().get(segment);

@@ -45,7 +45,7 @@ class ShortenedSegmentTest {
   }
 
   @Test
-  void andWithoutTheMark() {
+  void aLoneVoterSeesTheCutThoughItsMarkIsGone() {
     var disk = new SimulatedDisk(random);
     fill(disk, LONE);
 
@@ -74,7 +74,7 @@ class ShortenedSegmentTest {
   }
 
   @Test
-  void norDoesOneDamagedSlot() {
+  void oneDamagedSlotOfTheMarkCountsAsNoLoss() {
     var disk = new SimulatedDisk(random);
     fill(disk, LONE);
 

@@ -115,14 +115,14 @@ class MemberCommandTest {
   }
 
   @Test
-  void norIsAFolderThatCannotBeWritten() throws IOException {
+  void aChangeIsNotSaidToHaveHadNoEffectIfTheFolderCannotBeWritten() throws IOException {
     Files.createFile(folder.root().resolve("b-1"));
 
     assertThat(run("member add b-1 b=b.invalid")).isEqualTo(7);
   }
 
   @Test
-  void norIsAChangeInDoubt() {
+  void aChangeInDoubtIsNotSaidToHaveHadNoEffect() {
     changeFailures.add(Status.DEADLINE_EXCEEDED.asRuntimeException());
     assertThat(run(REPLACE)).isEqualTo(5);
 
@@ -136,7 +136,7 @@ class MemberCommandTest {
   }
 
   @Test
-  void butOneThatWasOnlyRefusedIs() {
+  void aChangeThatWasRefusedIsSaidToHaveHadNoEffect() {
     changeFailures.add(said(Status.UNAVAILABLE, ErrorCode.UNAVAILABLE));
     changeFailures.add(said(Status.INVALID_ARGUMENT, ErrorCode.BAD_REQUEST));
 
@@ -153,7 +153,7 @@ class MemberCommandTest {
   }
 
   @Test
-  void andLeavesTheNodesFilesThoughTheInventoryNeverListedIt() throws IOException {
+  void aRemovedMemberLeavesTheNodesFilesThoughTheInventoryNeverListedIt() throws IOException {
     String inventory = Files.readString(folder.clusterFile());
     assertThat(run("member add b-1 b=b.invalid")).isZero();
     Files.writeString(folder.clusterFile(), inventory);

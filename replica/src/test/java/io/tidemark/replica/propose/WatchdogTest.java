@@ -123,7 +123,7 @@ class WatchdogTest {
   }
 
   @Test
-  void soDoStallsUnderAProcedure() {
+  void stallsUnderAProcedureSendTheCallElsewhere() {
     eachRead = Duration.ofSeconds(1);
     run(null, tx -> read(tx, 6));
 

@@ -35,7 +35,7 @@ class EventFieldsTest {
   }
 
   @Test
-  void andSoAreManyNamesThatAreAlike() {
+  void manyNamesThatAreAlikeArePassedOn() {
     String many =
         IntStream.range(0, 10_000)
             .mapToObj(i -> "'north/acct-%05d>south/acct-%05d':'é'".formatted(i / 100, i % 100))

@@ -171,7 +171,7 @@ class MajorityClockTest {
   }
 
   @Test
-  void norAfterALongStopUntilTheTimeIsAdvanced() {
+  void afterALongStopNoPaymentIsDatedUntilTheTimeIsAdvanced() {
     long logged = trueMillis - 8 * DAY;
     clock.recall(logged);
     clock.hear("b", trueMillis, clock.stamp());

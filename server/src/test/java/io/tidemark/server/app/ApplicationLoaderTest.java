@@ -120,7 +120,7 @@ class ApplicationLoaderTest {
   }
 
   @Test
-  void aLongMethodIsStoppedToo(@TempDir Path folder) throws Exception {
+  void anEndlessRunInALongMethodIsStopped(@TempDir Path folder) throws Exception {
     try (var loader = load(folder, "Lengthy", longMethod(3500, 1))) {
       var lengthy = (Executor) loader.loadClass("Lengthy").getConstructor().newInstance();
       var brake = new Brake();

@@ -101,7 +101,7 @@ class CallQuarantineTest {
   }
 
   @Test
-  void soDoesOneWhileTheHeapWasShort() {
+  void oneCrashWhileTheHeapWasShortConvictsAQuery() {
     CallQuarantine victim = start("victim");
     victim.setRunning(QUERY, QUERY);
     assertThat(victim.setRunning(QUERY, Set.of())).isTrue();

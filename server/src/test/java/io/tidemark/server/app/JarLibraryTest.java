@@ -233,7 +233,7 @@ class JarLibraryTest {
   }
 
   @Test
-  void soDoesAnApplicationWithoutItsServicesFileBesideOneThatHasIt() throws IOException {
+  void anApplicationWithoutItsServicesFileStopsTheStartBesideOneThatHasIt() throws IOException {
     byte[] type =
         ClassFile.of()
             .build(

@@ -123,7 +123,7 @@ class AbandonedRestoreTest {
   }
 
   @Test
-  void butNotIfTheClusterWasArchivingAllAlong() throws IOException {
+  void aTimeBeforeALateTakeOverCountsInTheSuccessorIfThatWasArchivingAllAlong() throws IOException {
     ArchivedCluster next = restoredTo(commit(old));
     TxId first = commit(next);
     long beforeTakeOver = now;

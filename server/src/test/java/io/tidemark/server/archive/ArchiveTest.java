@@ -300,7 +300,7 @@ class ArchiveTest {
   }
 
   @Test
-  void soIsOneThatManySmallChunksFollow() throws IOException {
+  void aMissingChunkIsWrittenAgainThoughManySmallChunksFollowIt() throws IOException {
     ArchivedCluster cluster = founded(null);
     cluster.keepsLog = true;
     withChunks(cluster, 31);

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
-import io.tidemark.server.transfer.Restoration.Point;
 import io.tidemark.server.archive.RestoreGate.Evidence;
 import io.tidemark.server.transfer.Restoration;
+import io.tidemark.server.transfer.Restoration.Point;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -66,9 +66,11 @@ class LogAsWitnessTest {
     TxId last = commit(restoredInto(begunAgain, false));
     List<Evidence> known = List.of(Evidence.in(begunAgain.in(NEXT_RESTORE), "the archive"));
 
-    assertThat(RestoreGate.judge(new Point(late, old.terms(), 0), known).missingOptions(last, false))
+    assertThat(
+            RestoreGate.judge(new Point(late, old.terms(), 0), known).missingOptions(last, false))
         .containsExactly("--given-up");
-    assertThat(RestoreGate.judge(new Point(early, old.terms(), 0), known).missingOptions(last, false))
+    assertThat(
+            RestoreGate.judge(new Point(early, old.terms(), 0), known).missingOptions(last, false))
         .isEmpty();
   }
 

@@ -207,7 +207,7 @@ class RecoveredArchiveTest {
   }
 
   @Test
-  void orOnceTheRestHasBeenGivenUp() throws IOException {
+  void aPlaceToWhichOnlyTheFirstPartWasMovedIsUsedOnceTheRestHasBeenGivenUp() throws IOException {
     ArchivedCluster kept = recovered();
     var _ = assertAHalfMoveIsRefused(kept);
 
@@ -261,7 +261,8 @@ class RecoveredArchiveTest {
   }
 
   @Test
-  void butItTakesOneThatAnAdministratorHasRevokedSinceThatRestoreWasUndone() throws IOException {
+  void aRecoveryTakesACertificateThatAnAdministratorRevokedAfterARestoreWasUndone()
+      throws IOException {
     archive.putRevocation(Bytes.utf8("0a"), Hindsight.BY_RESTORE);
 
     archive.mendRevocation(Bytes.utf8("0a"), Bytes.utf8("admin"), old.damage::add);

@@ -65,7 +65,7 @@ class HeadVerifierTest {
   }
 
   @Test
-  void norOneThatTheVotersKeyHasSigned() throws IOException {
+  void noLineOfALaterCertificateRevivesAHeadThatTheRevokedVotersKeySigned() throws IOException {
     NoteSigner key = NoteSigner.fresh();
     HeadNote old =
         HeadNote.parse(new HeadSigner("a-1", () -> node, key, () -> key).sign(HEAD).note());

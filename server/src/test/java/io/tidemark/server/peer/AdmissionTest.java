@@ -67,7 +67,7 @@ class AdmissionTest {
   }
 
   @Test
-  void soIsALaterMachineOfANameThatItLists() throws IOException {
+  void aLaterMachineOfAListedNameIsRememberedForTheRollCall() throws IOException {
     var later = new NodeId("b", 2);
 
     assertThat(isWelcomed(issueNode(network.authority, later), CONTROL)).isTrue();
@@ -77,7 +77,8 @@ class AdmissionTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"b", "d"})
-  void andOneThatAnswersAtAListedAddress(String name) throws IOException {
+  void aStrangerThatAnswersAtAListedAddressIsRememberedForTheRollCall(String name)
+      throws IOException {
     var answering = new NodeId(name, 2);
     network.addresses.put(name, network.addresses.remove("b"));
     network.addresses.put("a", network.freeAddress()); // So its own calls go astray.

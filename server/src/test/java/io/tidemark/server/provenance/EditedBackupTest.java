@@ -163,7 +163,7 @@ class EditedBackupTest {
   }
 
   @Test
-  void soIsOneThatWasSignedAgainUnderTheForgersAuthority() {
+  void aBackupThatWasSignedAgainUnderTheForgersAuthorityIsRefused() {
     Attestor forger = SigningNode.under(CertificateAuthority.create("tm-0123456789ab"), Role.NODE);
 
     assertThatThrownBy(() -> judge(signed("tm-0123456789ab", 7500, forger::sign), Signers.UNKNOWN))

@@ -44,7 +44,7 @@ class ClassPathTest {
   }
 
   @Test
-  void aTabPartsEntriesToo() throws IOException {
+  void aTabPartsTheEntriesOfAManifest() throws IOException {
     jar("app.jar", "absent.jar\tdomain.jar", "main");
 
     assertThatAChangeShows("domain.jar");

@@ -37,7 +37,7 @@ class ClockDriftTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.6, 0.8})
-  void andSoDoesTheFirstLeaseOfItsTerm(double rate) {
+  void theFirstLeaseOfASlowClocksTermEndsBeforeAnyoneMayVote(double rate) {
     var s = new Scenario(3);
     Machine old = s.leader();
     Machine slow = s.allBut(old).getFirst();
@@ -55,7 +55,8 @@ class ClockDriftTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void andOneThatRestsOnAFollowerThatHasJustRebooted(boolean theyNeverRanTogether) {
+  void aLeaseThatRestsOnAFollowerThatHasJustRebootedEndsBeforeAnyoneMayVote(
+      boolean theyNeverRanTogether) {
     var s = new Scenario(3);
     Machine slow = s.leader();
     Machine rebooted = s.allBut(slow).getFirst();

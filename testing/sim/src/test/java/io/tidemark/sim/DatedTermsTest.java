@@ -47,7 +47,7 @@ class DatedTermsTest {
   }
 
   @Test
-  void alsoIfTheCandidateHasRunAllAlongAndOnlyItsVoterWentBack() {
+  void theTermGoesOnAboveAllSoFarIfOnlyTheCandidatesVoterWentBack() {
     var s = new Scenario(3);
     s.allowForks();
     Machine behind = s.leader();
@@ -67,7 +67,7 @@ class DatedTermsTest {
   }
 
   @Test
-  void soDoesAMajorityThatWakesWithItsMemory() {
+  void aMajorityThatWakesWithItsMemoryGoesOnInADatedTerm() {
     var s = new Scenario(3);
     s.cluster.nodes().forEach(Node::pause);
     s.run(ofSeconds(5));

@@ -44,7 +44,7 @@ class GrownClusterTest {
   }
 
   @Test
-  void norIfItsConfigurationIsAsOldAsItsDisk() {
+  void theFirstNodeDoesNotConfirmItselfIfItsConfigurationIsAsOldAsItsDisk() {
     first.backUp();
     growToThreeVoters();
     first.powerOff();

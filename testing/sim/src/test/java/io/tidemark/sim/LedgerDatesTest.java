@@ -98,7 +98,7 @@ class LedgerDatesTest {
   }
 
   @Test
-  void norWhileTheClocksOfABareMajorityAreOverAMinuteApart() {
+  void noRowIsDatedWhileTheClocksOfABareMajorityAreOverAMinuteApart() {
     s.world.prepareWith(LedgerDatesTest::withAdvanceTime);
     restartAll();
 

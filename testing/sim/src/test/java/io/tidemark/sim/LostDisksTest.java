@@ -41,7 +41,7 @@ class LostDisksTest {
   }
 
   @Test
-  void soItDoesWhenTheWitnessesShowThatAMajorityOfDisksIsOld() {
+  void theClusterWaitsWhenTheWitnessesShowThatAMajorityOfDisksIsOld() {
     var s = new Scenario(3);
     List<Machine> restored = s.allBut(s.leader());
     restored.forEach(Machine::backUp);
@@ -59,7 +59,7 @@ class LostDisksTest {
 
   @ParameterizedTest
   @CsvSource({"1, 1", "3, 2", "3, 3", "7, 4"})
-  void andWhenAMajorityRebootsOntoOldImagesOfItsDataVolumes(int voters, int lost) {
+  void theClusterWaitsWhenAMajorityRebootsOntoOldImagesOfItsDataVolumes(int voters, int lost) {
     var s = new Scenario(voters);
     List<Machine> restored = s.cluster.machines().subList(0, lost);
     s.cluster.allBut(restored).forEach(Machine::powerOff);
@@ -77,7 +77,7 @@ class LostDisksTest {
   }
 
   @Test
-  void andOntoOldImagesOfWholeMachinesIfAnotherNodeHasHeardOfALaterCommit() {
+  void aMajorityOnOldImagesOfWholeMachinesWaitsIfAnotherNodeHasHeardOfALaterCommit() {
     var s = new Scenario(3);
     Machine lagging = s.allBut(s.leader()).getFirst();
     List<Machine> restored = s.allBut(lagging);
@@ -194,7 +194,7 @@ class LostDisksTest {
   }
 
   @Test
-  void notEvenAnOperatorCanFoundItAgain() {
+  void noOperatorCanFoundALoneNodeWithADamagedLogAgain() {
     var s = new Scenario(3);
     s.cluster.machines().forEach(Machine::wipe);
     s.cluster.heal(s.cluster.machines());

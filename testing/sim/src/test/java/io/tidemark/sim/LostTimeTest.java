@@ -39,7 +39,7 @@ class LostTimeTest {
   }
 
   @Test
-  void thoughOnlyVotesGetThrough() {
+  void aResumedSnapshotElectsNobodyThoughOnlyVotesGetThrough() {
     Machine.Image snapshot = resumed.image();
     behind.kill();
     TxId id = commitAndResume(snapshot);
@@ -49,7 +49,7 @@ class LostTimeTest {
   }
 
   @Test
-  void andThoughItsProcessIsRestartedAgainAndAgain() {
+  void aResumedSnapshotElectsNobodyThoughItsProcessIsRestartedAgainAndAgain() {
     Machine.Image snapshot = resumed.image();
     behind.kill();
     TxId id = commitAndResume(snapshot);
@@ -107,14 +107,14 @@ class LostTimeTest {
   }
 
   @Test
-  void norDoesAStepOfAWallClock() {
+  void aStepOfAWallClockCausesNoDoubt() {
     resumed.setWallClockError(Duration.ofHours(1));
 
     assertThatThePairGoesOnAlone();
   }
 
   @Test
-  void norALongPartitionOfClocksThatDriftApart() {
+  void aLongPartitionOfClocksThatDriftApartCausesNoDoubt() {
     resumed.setClockRate(0.99);
     behind.setClockRate(1.01);
     s.isolate(behind);

@@ -164,7 +164,7 @@ class MovedMemberTest {
   }
 
   @Test
-  void norIfAPeerHasOnlyJustHeardOfTheCommit() {
+  void aResumedSnapshotDoesNotVoteIfAPeerHasOnlyJustHeardOfTheCommit() {
     var s = new Scenario(3);
     Machine leader = s.leader();
     Machine resumed = s.allBut(leader).getFirst();
@@ -204,7 +204,7 @@ class MovedMemberTest {
 
   /** Those two are in the same state as in that story, so only a head can stop one pair alone. */
   @Test
-  void butIfItWasNeverSetBackTheyMustElect() {
+  void twoNodesThatWereNeverSetBackMustElect() {
     var s = new Scenario(3);
     List<Machine> others = s.allBut(s.leader());
     s.cluster.machines().forEach(Machine::kill);

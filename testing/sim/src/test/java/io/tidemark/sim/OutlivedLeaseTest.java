@@ -26,7 +26,7 @@ class OutlivedLeaseTest {
   }
 
   @Test
-  void norWhenThatWriteIsSentAgain() {
+  void anInvalidWriteIsNotCalledPendingWhenItIsSentAgain() {
     invalidWrite();
 
     Attempt resend = s.clients.write(old.running(), List.of(move)).getFirst();

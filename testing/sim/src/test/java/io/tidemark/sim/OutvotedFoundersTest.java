@@ -46,7 +46,7 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  void butAFounderThatKnewOfTheNewcomersMayBeDown() {
+  void aFounderThatKnewOfTheNewcomersMayBeDown() {
     NEWCOMERS.forEach(s::add);
     s.leader().powerOff();
 
@@ -63,7 +63,7 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  void andForThoseThatTheyHaveTurnedAway() {
+  void oldFoundersWaitForTheNewcomersThatTheyHaveTurnedAway() {
     TxId id = growAndGoBack();
     founders.forEach(founder -> founder.turnAway(newcomers()));
 
@@ -95,7 +95,7 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  void andIfTheImagesListTheNewcomersAsNonVoters() {
+  void oldFoundersWaitIfTheirImagesListTheNewcomersAsNonVoters() {
     NEWCOMERS.forEach(s::add);
     TxId id = goBackFrom(this::promote);
 
@@ -105,7 +105,7 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  void orAsFormerMembers() {
+  void oldFoundersWaitIfTheirImagesListTheNewcomersAsFormerMembers() {
     addAndRemoveTheNewcomers();
     TxId id = growAndGoBack();
 
@@ -115,7 +115,7 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  void andOneCallToOneOfThemIsEnough() {
+  void oneCallOfFormerMembersToOneOldFounderMakesThemAllWait() {
     addAndRemoveTheNewcomers();
     TxId id = growAndGoBack();
     founders.getFirst().turnAway(newcomers());
@@ -126,7 +126,7 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  void evenIfTheirConfigurationStillListsTheFormerMembers() {
+  void oldFoundersWaitAfterACallThoughTheirConfigurationStillListsTheFormerMembers() {
     addAndRemoveTheNewcomers();
     TxId id = growAndGoBack();
     founders.getFirst().turnAway(newcomers());
@@ -184,7 +184,7 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  void andAnOperatorCanGiveUpTwo() {
+  void afterAPowerCutAnOperatorCanGiveUpTwoNonVotersThatAreDown() {
     NEWCOMERS.forEach(s::add);
     s.cluster.machines().forEach(Machine::powerOff);
     startFoundersAlone(Cluster.Files.CURRENT);
@@ -219,7 +219,7 @@ class OutvotedFoundersTest {
   }
 
   @Test
-  void butNobodyWaitsForANodeThatWasRemovedLongAgoNotEvenOneWithAnEmptyDisk() {
+  void nobodyWaitsForANodeThatWasRemovedLongAgoNotEvenOneWithAnEmptyDisk() {
     Machine removed = s.allBut(s.leader()).getLast();
     grow();
     assertThat(s.change(REMOVE, removed.name())).isCompleted();

@@ -95,7 +95,7 @@ class PlannedRebootTest {
   }
 
   @Test
-  void norByAKeeperThatKnowsOnlyThatItStartedInBetween() {
+  void anImageOfTheStopIsNotConfirmedByAKeeperThatKnowsOnlyThatItStartedInBetween() {
     var s = new Scenario(3);
     Machine rebooted = s.machine("central-1");
     Machine keeper = s.machine("east-1");

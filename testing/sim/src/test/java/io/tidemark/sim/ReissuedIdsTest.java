@@ -84,7 +84,7 @@ class ReissuedIdsTest {
   }
 
   @Test
-  void andAlsoByANodeThatHasSinceBeenRebuilt() {
+  void aForkWithinATermIsSeenByANodeThatHasSinceBeenRebuilt() {
     Scenario s = withLogOf(3, 0);
     Machine leader = s.leader();
     Machine rebuilt = s.allBut(leader).getFirst();

@@ -53,7 +53,7 @@ class ShownHeadsTest {
 
   /** The steps of the case above, which also tell of a cluster that was resumed with its memory. */
   @Test
-  void butAClusterThatWentBackAndHasTheSameInputsMustStop() {
+  void aClusterThatWentBackAndHasTheSameInputsMustStop() {
     var earlier = new Scenario(3);
     assertThat(earlier.commitAndSign(earlier.allBut(earlier.leader()).getFirst())).isEqualTo(last);
     Head lost = earlier.commitAndSign(earlier.leader());

@@ -139,7 +139,7 @@ class ReadsTest {
   }
 
   @Test
-  void norDoesTheNewCodeOfAnOldQuery() {
+  void thePendingCodeOfAnOldQueryAnswersNoMember() {
     Procedure<?> discreet = Procedure.query("ask", None.class, (_, _) -> "nothing");
     var widened = new Upgrade(catalog(OWN, discreet), catalog(OWN, ASK));
 
@@ -149,7 +149,7 @@ class ReadsTest {
   }
 
   @Test
-  void norDoesNewCodeThatAnotherApplicationsQueryCalls() {
+  void pendingCodeThatAnotherApplicationsQueryCallsAnswersNoMember() {
     var relay = Procedure.query("relay", None.class, (tx, none) -> tx.call("ask", none));
     var outer = new App("outer", List.of(), List.of(relay));
     Procedure<?> discreet = Procedure.query("ask", None.class, (_, _) -> "nothing");
@@ -163,7 +163,7 @@ class ReadsTest {
   }
 
   @Test
-  void norDoesAnIndexWhoseExtractorIsOnlyPending() {
+  void anIndexWhoseExtractorIsOnlyPendingAnswersNoMember() {
     Read<Boolean> mayRead =
         (_, access, _) ->
             access.shows(access.index("listed", "by_key").readRule(), Bytes.utf8("north/"));
@@ -178,7 +178,7 @@ class ReadsTest {
   }
 
   @Test
-  void norWhenAnotherApplicationsQueryReadsIt() {
+  void aPendingIndexAnswersNoMemberThroughAnotherApplicationsQuery() {
     Table table = listed(ReadRule.OWNER);
     Procedure<?> list =
         Procedure.query(
@@ -229,7 +229,7 @@ class ReadsTest {
   }
 
   @Test
-  void norOneThatTheRuleOfItsIndexHas() {
+  void anEarlierVersionsQueryShowsNoRowThatItsIndexsRuleHasSinceHidden() {
     var narrowed = new Upgrade(listing((_, _, _) -> true), listing(ReadRule.OWNER));
     var unchanged = new Upgrade(listing(ReadRule.OWNER), listing(ReadRule.OWNER));
 
@@ -238,7 +238,7 @@ class ReadsTest {
   }
 
   @Test
-  void norDoesItGetAReaderOfTheArchiveWhoseRowsNobodyWouldCheck() {
+  void anEarlierVersionsQueryGetsNoReaderOfTheArchiveWhoseRowsNobodyWouldCheck() {
     Procedure<?> read =
         Procedure.query("read", None.class, (tx, _) -> tx.retiredRecord(OWN) == null);
     var narrowed = new Upgrade(catalog(OPEN, read), catalog(OWN, read));

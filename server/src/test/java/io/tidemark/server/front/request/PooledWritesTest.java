@@ -258,7 +258,7 @@ class PooledWritesTest {
   }
 
   @Test
-  void soDoesTheNoticeOfDamage() {
+  void theNoticeOfDamageOutlastsTheAcknowledgementOfAnotherId() {
     write(withToken("writer"), "1.12");
     damage("pending-0");
     damage("pending-1");

@@ -65,7 +65,7 @@ class CheckpointFilesTest {
   }
 
   @Test
-  void soDoesALengthInTheListOfFilesThatPassesForAnUnfinishedWrite() throws IOException {
+  void aLengthInTheListOfFilesThatPassesForAnUnfinishedWriteFailsTheCheck() throws IOException {
     Path file = checkpoint.resolve(Files.readString(checkpoint.resolve("CURRENT")).strip());
     byte[] whole = Files.readAllBytes(file);
     var fields = ByteBuffer.wrap(whole).order(ByteOrder.LITTLE_ENDIAN);

@@ -122,7 +122,7 @@ class ForgottenPaymentsTest {
 
   /** A whole digest, as {@code GET /v1/digest} gives, leaves out the request IDs of 0.1.0 too. */
   @Test
-  void andItsWholeDigestIsTheSameToo() {
+  void aReplicaThatNeverSweptHasTheSameWholeDigestAsOneThatDid() {
     assertReplicasAgree(Long.MAX_VALUE);
   }
 

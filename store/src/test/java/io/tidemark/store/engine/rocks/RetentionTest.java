@@ -78,7 +78,7 @@ class RetentionTest {
   }
 
   @Test
-  void andARestartAfterThat() {
+  void aPinOutlastsARestartAfterTheInstallOfACheckpointThatLacksItsVersion() {
     try (Rig rig = new Rig(temp.resolve("behind"), Rig.SMALLEST);
         Rig source = new Rig(temp.resolve("source"), Rig.SMALLEST)) {
       History before = new History(rig.engine);

@@ -244,7 +244,7 @@ class UpkeepTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"MANIFEST", "CURRENT"})
-  void soIsOneInTheListOfFiles(String name) throws IOException {
+  void aFlippedBitInTheListOfFilesIsFound(String name) throws IOException {
     for (int i = 0; named("MANIFEST").getFirst().toFile().length() < 40_000; i++) {
       rig.put(DETAILS, "k".repeat(1000) + i, "v");
       rig.pass(Duration.ofMinutes(1));

@@ -94,7 +94,7 @@ class DeadlinesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void norDoesTheNextLeadersClock(boolean sameNode) {
+  void onceOneTransactionHasFoundItPassedTheNextLeadersClockCannotFindOtherwise(boolean sameNode) {
     assertThat(finish(leader.ship(followerAt(400), lateAfter(300)))).isEqualTo("true");
     Leader next = sameNode ? leader : new Leader(WindowLimits.defaults(), _ -> leader.catalogs);
     if (!sameNode) {

@@ -71,7 +71,7 @@ class ReadRulesTest {
   }
 
   @Test
-  void norIsOneThatHasAnotherLayout() {
+  void aDenyListThatHasAnotherLayoutIsNotEmpty() {
     Leader leader = leader(_ -> {});
     leader.execute(Operation.Commit.of(new Mutation.Put(BARRED.name(), NAME, NAME)));
     leader.store.commit(leader.store.head());

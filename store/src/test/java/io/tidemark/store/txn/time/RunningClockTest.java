@@ -106,7 +106,7 @@ class RunningClockTest {
   }
 
   @Test
-  void norIsAnEmbeddedTransaction() throws Exception {
+  void anEmbeddedTransactionThatWaitsForAProcessorIsNotBlamed() throws Exception {
     assertThat(starved(RunningClockTest::runEmbedded)).isInstanceOf(Prepared.Ending.Ran.class);
   }
 

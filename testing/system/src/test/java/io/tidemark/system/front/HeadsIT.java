@@ -126,7 +126,7 @@ class HeadsIT {
 
   /** A client shows its heads again at each change of leader, while its writes are under way. */
   @Test
-  void soDoesOneThatLeavesWhileTheSessionsHeadsAreCheckedAgain() throws Exception {
+  void aReplyThatLeavesWhileTheSessionsHeadsAreCheckedAgainBringsItsSignedHead() throws Exception {
     String token = CarriedHead.unsigned(ahead()).token();
     var session = rig.grpc(rig.leader(), rig.admin()).session();
     session.write(
@@ -203,7 +203,7 @@ class HeadsIT {
   }
 
   @Test
-  void soDoesOneOverHttpsForACallerThatShowsASignedHead() {
+  void aPageOverHttpsBringsItsSignedHeadToACallerThatShowsOne() {
     for (String path : List.of("/v1/feed", "/v1/ledger/events")) {
       String shown = header(node.send("GET", "/v1/head", "", BodyHandlers.ofString()), SIGNED);
       try (Stream<String> lines =

@@ -104,7 +104,7 @@ class ApplicationUpgradeIT {
   }
 
   @Test
-  void andAlsoIfItsTransactionAppendedAnother() throws Exception {
+  void aRowThatWasPutIsRestatedThoughItsTransactionAppendedAnother() throws Exception {
     assertThat(receiptOfANote(Diary.EarlyWithCopies.class, Diary.WithCopies.class))
         .containsExactly("copy", "old, restated");
   }

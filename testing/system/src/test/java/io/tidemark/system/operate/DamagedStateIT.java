@@ -174,7 +174,7 @@ class DamagedStateIT {
   }
 
   @Test
-  void soDoesOneWhoseNodeCrashedJustAfterAFlush() throws IOException {
+  void aSoundStateOutlivesItsLogThoughItsNodeCrashedJustAfterAFlush() throws IOException {
     assertStateOutlivesItsLog(
         (notes, node) -> {
           long seqno = notes.client().write(Notes.put(0)).id().seqno();

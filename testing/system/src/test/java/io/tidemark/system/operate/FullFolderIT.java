@@ -48,7 +48,8 @@ class FullFolderIT {
   @KnownIssue(
       value = "An embedded store cannot commit again after a flush has failed to sync its folder",
       failsWith = "a later commit")
-  void soDoesAnEmbeddedStore(@TempDir Path folder) throws Exception {
+  void anEmbeddedStoreResumesAfterAFlushHasFailedToSyncItsFolder(@TempDir Path folder)
+      throws Exception {
     Path data = folder.resolve("data");
     FaultyDisk disk = FaultyDisk.under(data);
     disk.fillForNamesOf(".blob");

@@ -140,7 +140,7 @@ class ProceduresIT {
 
   /** It is compiled here, since a node rewrites no class that is on its class path. */
   @Test
-  void norDoesOneThatFillsItBitByBit() throws IOException {
+  void aCallThatFillsTheHeapBitByBitKillsNoNode() throws IOException {
     Files.writeString(
         folder.resolve("Glutton.java"),
         """

@@ -60,7 +60,8 @@ class RevokedSignerIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"untold", "heir", "renewed"})
-  void soItDoesBeforeAnyStatusAndInTheFoldersThatAreMadeThen(String cluster) throws IOException {
+  void aListedRevocationCountsBeforeAnyStatusAndInTheFoldersThatAreMadeThen(String cluster)
+      throws IOException {
     String check = "tidemark backup --check --authority %s/certs/ca.pem saved".formatted(cluster);
     assertThat(shell.run(check).output()).contains("was revoked before");
   }

@@ -45,7 +45,7 @@ class RecentRequestsTest {
   }
 
   @Test
-  void soIsEveryUndatedIdBeforeAndAfterTheFilterHasReadThemIn() {
+  void everyUndatedIdIsFoundBeforeAndAfterTheFilterHasReadThemIn() {
     assertAllAreFound(
         (member, id) -> RequestKeys.of(member, RequestId.pack(Bytes.utf8("id-" + id))));
   }
@@ -72,7 +72,7 @@ class RecentRequestsTest {
   }
 
   @Test
-  void soIsEveryIdOfTheFirstReleaseWithMoreMembersThanAreFollowed() {
+  void everyIdOfTheFirstReleaseIsFoundWithMoreMembersThanAreFollowed() {
     assertAllAreFound((member, id) -> RequestKeys.frozen(member, Bytes.utf8("id-" + id)));
   }
 
