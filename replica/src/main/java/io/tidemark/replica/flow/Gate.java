@@ -11,7 +11,10 @@ public enum Gate {
   CONNECTIONS("their identity holds its share of the connections"),
   /** The time counted is that for which connections were not read. */
   PACING("their identity is being slowed, for its refusals or its polls"),
-  /** The writes wait in their client, so the time counted is that of sessions without credit. */
+  /**
+   * The writes wait in their client, so the time counted is that of sessions without credit. A
+   * client that has no session is refused instead.
+   */
   SESSION_CREDIT("their identity already has a queue on this node"),
   /** This one only refuses. */
   MEMORY("their identity holds its share of the memory for writes"),

@@ -49,6 +49,9 @@ public final class Share implements QueuedWrites {
   /** Set when its oldest waiting write is found to be late, and cleared when none waits. */
   volatile boolean late;
 
+  /** Whether that write was very late when it was last looked at, and some still wait. */
+  volatile boolean veryLate;
+
   private final ElectionBacklog electionBacklog;
 
   Share(ElectionBacklog electionBacklog) {
@@ -70,11 +73,17 @@ public final class Share implements QueuedWrites {
     return late;
   }
 
+  @Override
+  public boolean isOverloaded() {
+    return veryLate && !isCatchingUp();
+  }
+
   @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the proposer's lock.
   void addQueued(long bytes) {
     queuedBytes += bytes;
     if (late && queuedBytes == 0) {
       late = false;
+      veryLate = false;
     }
   }
 }

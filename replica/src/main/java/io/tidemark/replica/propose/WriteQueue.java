@@ -43,6 +43,9 @@ final class WriteQueue {
 
   static final long LATE_NANOS = 20_000_000;
 
+  /** Longer than a change of leader takes, so that only an overload makes a write this late. */
+  private static final long VERY_LATE_NANOS = 1_000_000_000;
+
   /** An identity is alone once no other has started a write for this long. */
   private static final long ALONE_NANOS = 1_000_000_000;
 
@@ -271,6 +274,7 @@ final class WriteQueue {
           if (now - write.submittedNanos > LATE_NANOS) {
             write.share.late = true;
           }
+          write.share.veryLate = now - write.submittedNanos > VERY_LATE_NANOS;
         });
   }
 

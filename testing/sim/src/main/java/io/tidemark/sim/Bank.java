@@ -47,7 +47,7 @@ final class Bank implements Application {
   private static final String BLOCK = "sim.block";
   private static final long OPENING_BALANCE = 100;
   private static final Decline TOO_LITTLE = new Decline("insufficient-funds");
-  private static final List<Principal> CALLERS =
+  static final List<Principal> CALLERS =
       List.of(new Principal("north", Role.MEMBER), new Principal("south", Role.MEMBER));
   private static final String NAME_PREFIX = "move-";
   private static final Bytes ODD = Bytes.utf8("odd");

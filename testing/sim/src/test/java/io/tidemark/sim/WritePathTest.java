@@ -5,9 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
 import io.tidemark.api.TxStatus;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
+import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.propose.Proposer;
 import io.tidemark.replica.propose.Write;
@@ -16,6 +19,7 @@ import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -344,6 +348,22 @@ class WritePathTest {
     s.allBut(s.leader()).forEach(machine -> machine.stallDisk(false));
     commit(s, backlog);
     s.await("no write is held", () -> gates.heldInAll() == 0);
+  }
+
+  @Test
+  void aBankWhoseQueueIsASecondLongIsOverloadedUntilThatIsGoneAndNoOtherBankIs() {
+    var s = new Scenario(Profile.reference(3).withWindow(new WindowLimits(100, 1 << 30, 1024)), 1);
+    Machine follower = follower(s);
+    WriteFlow flow = follower.running().service().writeFlow();
+    BooleanSupplier isOverloaded =
+        () -> Bank.CALLERS.stream().anyMatch(bank -> flow.queueOf(bank).isOverloaded());
+    List<Attempt> backlog = write(s, follower, 10_000, false, Kind.PLAIN);
+
+    assertThat(s.await("the overload", isOverloaded)).isBetween(ofMillis(1000), ofMillis(1100));
+    assertThat(flow.queueOf(new Principal("calm", Role.MEMBER)).isOverloaded()).isFalse();
+
+    commit(s, backlog);
+    assertThat(isOverloaded.getAsBoolean()).isFalse();
   }
 
   @Test

@@ -23,6 +23,10 @@ final class Writes {
   void admit(ReplyChannel origin, Request request, long bytes) {
     var call = new WriteCall(origin.caller(), request.getTag(), request.getWrite(), origin);
     replica.requireKeepingUp();
+    if (origin.takesNoCredit() && origin.caller().account().proposed().isOverloaded()) {
+      replica.writeFlow().gates().addRefusal(Gate.SESSION_CREDIT);
+      throw Tasks.overloaded("writes");
+    }
     if (!origin.caller().account().writeBytes().tryTake(bytes)) {
       replica.writeFlow().gates().addRefusal(Gate.MEMORY);
       throw Tasks.overloaded("writes");

@@ -82,6 +82,11 @@ public final class ManyWrites extends ReplyChannel {
 
   /** The writes run until the deadline even if their caller hangs up. */
   @Override
+  public boolean takesNoCredit() {
+    return true;
+  }
+
+  @Override
   public boolean isGone() {
     return isOver;
   }

@@ -60,6 +60,11 @@ public abstract class ReplyChannel implements WriteCall.Listener {
     return false;
   }
 
+  /** Whether no credit holds the client back, so that only refusals can. */
+  public boolean takesNoCredit() {
+    return false;
+  }
+
   /** Whether the request has a whole call to itself. */
   public boolean isSingle() {
     return false;

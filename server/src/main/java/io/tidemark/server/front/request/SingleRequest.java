@@ -102,6 +102,11 @@ public final class SingleRequest extends ReplyChannel {
   }
 
   @Override
+  public boolean takesNoCredit() {
+    return true;
+  }
+
+  @Override
   public boolean isGone() {
     // A write has a deadline, and runs until then even if its caller hangs up.
     return answer.isDone() || (deadline == null && callContext.hasEnded());
