@@ -36,6 +36,7 @@ import io.tidemark.store.txn.flat.FlatRunWriter;
 import io.tidemark.store.txn.flat.RunBytes;
 import io.tidemark.store.txn.flat.RunHeader;
 import io.tidemark.store.txn.request.EarlierAttempt;
+import io.tidemark.store.txn.request.OldSpellings;
 import io.tidemark.store.txn.request.RequestRecord;
 import io.tidemark.store.txn.request.UnfinishedUpgrade;
 import io.tidemark.store.txn.time.Reach;
@@ -224,7 +225,8 @@ public final class Preparer {
    */
   public Outcome.Applied lookUp(Snapshot snapshot, Principal caller, Bytes requestId) {
     var key = new StoredKey(RequestKeys.of(caller.name(), RequestRecord.pack(requestId)));
-    EarlierAttempt earlier = EarlierAttempt.find(snapshot::read, key, caller, requestId);
+    EarlierAttempt earlier =
+        EarlierAttempt.find(snapshot::read, key, caller, requestId, OldSpellings.ANY);
     if (earlier == null || !earlier.row().isFrom(caller.role())) {
       age.requireRemembered(caller, requestId, wallMillis(), snapshot);
       throw new TidemarkException(
@@ -435,7 +437,9 @@ public final class Preparer {
     Request request = attempt.request;
     Bytes requestId = request.requestId();
     if (requestId != null) {
-      Outcome earlier = reads.time(() -> record.answerIn(snapshot::read, requestId));
+      Outcome earlier =
+          reads.time(
+              () -> record.answerIn(snapshot::read, requestId, upgrade().spellingsAt(snapshot)));
       if (earlier != null) {
         return new Ending.Answered(earlier);
       }

@@ -9,6 +9,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.request.FinishUpgrade;
+import io.tidemark.store.txn.request.OldSpellings;
 import io.tidemark.store.txn.request.RequestSpelling;
 import io.tidemark.store.txn.request.UnfinishedUpgrade;
 import java.time.Duration;
@@ -38,6 +39,7 @@ record RequestAge(
         request.caller(),
         id,
         snapshot,
+        upgrade.spellingsAt(snapshot),
         cancels ? ErrorCode.BAD_REQUEST : ErrorCode.REQUEST_EXPIRED);
     ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
     long dateMillis = RequestId.dateMillis(id);
@@ -81,7 +83,8 @@ record RequestAge(
   /** Throws unless the store would still have this ID if it had run. */
   void requireRemembered(Principal caller, Bytes id, long nowMillis, Snapshot snapshot) {
     RequestSpelling.requireSingle(id);
-    RequestSpelling.requireNoHeaderTwin(caller, id, snapshot, ErrorCode.BAD_REQUEST);
+    RequestSpelling.requireNoHeaderTwin(
+        caller, id, snapshot, OldSpellings.ANY, ErrorCode.BAD_REQUEST);
     long dateMillis = RequestId.dateMillis(id);
     if (dateMillis != RequestId.UNDATED) {
       requireKept(dateMillis, nowMillis, snapshot, ErrorCode.TOO_OLD);

@@ -21,11 +21,17 @@ import org.jspecify.annotations.Nullable;
  * @param state reads the state that its row was found in
  */
 public record EarlierAttempt(Versioned stored, Function<StoredKey, @Nullable Versioned> state) {
-  /** Looks under the request's key, and where release 0.1.0 would have put it. */
+  /**
+   * Looks under the request's key, and where release 0.1.0 would have put it if that may have run.
+   */
   public static @Nullable EarlierAttempt find(
-      Function<StoredKey, @Nullable Versioned> state, StoredKey key, Principal caller, Bytes id) {
+      Function<StoredKey, @Nullable Versioned> state,
+      StoredKey key,
+      Principal caller,
+      Bytes id,
+      OldSpellings stored) {
     Versioned row = state.apply(key);
-    if (row == null) {
+    if (row == null && stored == OldSpellings.ANY) {
       row = state.apply(new StoredKey(RequestKeys.frozen(caller.name(), id)));
     }
     return row == null ? null : new EarlierAttempt(row, state);

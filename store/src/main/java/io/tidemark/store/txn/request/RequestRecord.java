@@ -104,9 +104,11 @@ public final class RequestRecord {
    * @return the answer that it settles, or null if the request is to run
    */
   public @Nullable Outcome answerIn(
-      Function<StoredKey, @Nullable Versioned> snapshot, Bytes requestId) {
+      Function<StoredKey, @Nullable Versioned> snapshot, Bytes requestId, OldSpellings stored) {
     EarlierAttempt earlier =
-        key == null ? null : EarlierAttempt.find(snapshot, key, envelope.caller(), requestId);
+        key == null
+            ? null
+            : EarlierAttempt.find(snapshot, key, envelope.caller(), requestId, stored);
     return answerFrom(earlier);
   }
 

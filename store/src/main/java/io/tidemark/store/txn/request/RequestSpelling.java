@@ -56,16 +56,23 @@ public final class RequestSpelling {
    * the question marks that some Java clients send for letters that are not ASCII.
    */
   public static void requireNoHeaderTwin(
-      Principal caller, Bytes id, Snapshot snapshot, ErrorCode code) {
-    requireAbsent(caller, quoted(id), "in double quotes", snapshot, code);
+      Principal caller, Bytes id, Snapshot snapshot, OldSpellings stored, ErrorCode code) {
+    boolean isPlain = isPrintableAscii(id);
+    if (!isPlain || stored != OldSpellings.NONE) {
+      requireAbsent(caller, quoted(id), "in double quotes", snapshot, stored, code);
+    }
+    if (isPlain) {
+      return;
+    }
     Bytes latin1 = inLatin1(id);
     if (!latin1.equals(id)) {
-      requireAbsent(caller, latin1, "in Latin-1", snapshot, code);
-      requireAbsent(caller, quoted(latin1), "in Latin-1 and double quotes", snapshot, code);
+      requireAbsent(caller, latin1, "in Latin-1", snapshot, stored, code);
+      requireAbsent(caller, quoted(latin1), "in Latin-1 and double quotes", snapshot, stored, code);
     }
     if (!CharMatcher.ascii().matchesAllOf(id.asUtf8()) && isText(id)) {
       Bytes marked = Bytes.utf8(CharMatcher.ascii().negate().replaceFrom(id.asUtf8(), '?'));
-      requireAbsent(caller, marked, "with ? for each letter that is not ASCII", snapshot, code);
+      requireAbsent(
+          caller, marked, "with ? for each letter that is not ASCII", snapshot, stored, code);
     }
   }
 
@@ -80,9 +87,14 @@ public final class RequestSpelling {
   }
 
   private static void requireAbsent(
-      Principal caller, Bytes spelling, String how, Snapshot snapshot, ErrorCode code) {
+      Principal caller,
+      Bytes spelling,
+      String how,
+      Snapshot snapshot,
+      OldSpellings stored,
+      ErrorCode code) {
     var key = new StoredKey(RequestKeys.of(caller.name(), RequestId.pack(spelling)));
-    EarlierAttempt twin = EarlierAttempt.find(snapshot::read, key, caller, spelling);
+    EarlierAttempt twin = EarlierAttempt.find(snapshot::read, key, caller, spelling, stored);
     if (twin != null && twin.row().isFrom(caller.role())) {
       throw TidemarkException.about(
           code,
@@ -133,6 +145,14 @@ public final class RequestSpelling {
     try (Cursor keys = snapshot.cursor(span, Order.FORWARD)) {
       return keys.next();
     }
+  }
+
+  private static boolean isPrintableAscii(Bytes id) {
+    int outside = 0;
+    for (byte character : id.array()) {
+      outside |= (character - ' ') | ('~' - character);
+    }
+    return outside >= 0;
   }
 
   private static boolean isText(Bytes id) {

@@ -1,7 +1,10 @@
 package io.tidemark.store.txn.request;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.window.StoredKey;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +19,11 @@ import org.slf4j.LoggerFactory;
 public final class UnfinishedUpgrade {
   private static final Logger LOG = LoggerFactory.getLogger(UnfinishedUpgrade.class);
 
+  private static final StoredKey FIRST_DATE =
+      new StoredKey(Space.of(LedgerTime.TABLE).key(LedgerTime.START));
+
+  private record Spellings(long term, OldSpellings stored) {}
+
   private final AtomicBoolean hasWarned = new AtomicBoolean();
 
   /**
@@ -26,6 +34,8 @@ public final class UnfinishedUpgrade {
 
   /** The same for having no request IDs of 0.1.0. */
   private volatile long termWithoutOldIds = -1;
+
+  private volatile Spellings spellings = new Spellings(-1, OldSpellings.ANY);
 
   /** Costs one comparison, except once in each term and while the upgrade is unfinished. */
   public boolean holdsAt(Snapshot state) {
@@ -56,6 +66,27 @@ public final class UnfinishedUpgrade {
       termWithoutOldIds = term;
     }
     return hasAny;
+  }
+
+  /**
+   * Costs one comparison, except once in each term. Before the first date it proves nothing, since
+   * the state may be amid the log of an old release, whose term has more IDs to come.
+   */
+  public OldSpellings spellingsAt(Snapshot state) {
+    Spellings known = spellings;
+    long term = state.version().term();
+    if (known.term == term) {
+      return known.stored;
+    }
+    if (state.read(FIRST_DATE) == null) {
+      return OldSpellings.ANY;
+    }
+    OldSpellings stored = OldSpellings.ANY;
+    if (!hasRunFirstRelease(state)) {
+      stored = state.read(OldSpellings.PROOF_OF_NONE) == null ? OldSpellings.QUOTED : OldSpellings.NONE;
+    }
+    spellings = new Spellings(term, stored);
+    return stored;
   }
 
   /** No declaration ends that either. */

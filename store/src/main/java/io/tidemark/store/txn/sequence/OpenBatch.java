@@ -18,6 +18,7 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.flat.FlatKey;
 import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.flat.KeyAccess;
+import io.tidemark.store.txn.request.OldSpellings;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
 
@@ -103,14 +104,14 @@ final class OpenBatch {
         write(seqno, key);
       }
     }
-    end(seqno);
+    end(run, seqno);
     return seqno;
   }
 
   /** The same for a run whose adds broke a bound. It writes only its request's record. */
   long addDeclined(FlatRun run, Result.Declined result) {
     long seqno = begin(run, Verdict.DECLINED, ByteSlice.of(result.body().array()));
-    end(seqno);
+    end(run, seqno);
     return seqno;
   }
 
@@ -156,24 +157,30 @@ final class OpenBatch {
     return seqno;
   }
 
-  private void end(long seqno) {
+  private void end(FlatRun run, long seqno) {
     if (isInOrder && dateMillis != storedMillis) {
-      storeDate(seqno);
+      storeDate(run, seqno);
     }
     writer.endTransaction();
   }
 
   /** The date is a row, so that it is in every version, checkpoint and backup. */
-  private void storeDate(long seqno) {
+  private void storeDate(FlatRun run, long seqno) {
     if (store.latestDateMillis() == 0) {
-      byte[] start = new LedgerTime.Start(seqno, dateMillis).encode().array();
-      window.write(term, seqno, FIRST_DATE, start);
-      writer.insert(FIRST_DATE.bytes(), start);
+      insert(seqno, FIRST_DATE, new LedgerTime.Start(seqno, dateMillis).encode());
+      if (OldSpellings.areAbsentFrom(window, run.requestKey())) {
+        insert(seqno, OldSpellings.PROOF_OF_NONE, Bytes.EMPTY);
+      }
     }
     // Other replicas make this row from the batch's header.
     window.write(term, seqno, LATEST_DATE, Bytes.ofLong(dateMillis).array());
     window.noteDate(seqno, dateMillis);
     storedMillis = dateMillis;
+  }
+
+  private void insert(long seqno, StoredKey key, Bytes value) {
+    window.write(term, seqno, key, value.array());
+    writer.insert(key.bytes(), value.array());
   }
 
   private static StoredKey timeKey(Bytes key) {

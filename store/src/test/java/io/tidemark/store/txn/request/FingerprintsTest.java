@@ -75,7 +75,8 @@ class FingerprintsTest {
     var stored = new Envelope(0, Leader.ADMIN, "pay", ID, 31 * call + "ADMIN".hashCode());
     byte[] row = RequestRow.of(stored, Verdict.RETURNED, Bytes.EMPTY, 7).value().array();
 
-    Outcome answer = RequestRecord.of(resend, 0).answerIn(_ -> new Versioned(1, 7, row), ID);
+    Outcome answer =
+        RequestRecord.of(resend, 0).answerIn(_ -> new Versioned(1, 7, row), ID, OldSpellings.ANY);
 
     assertThat(answer).isEqualTo(new Outcome.Applied(new TxId(1, 7), Result.NONE, true));
   }

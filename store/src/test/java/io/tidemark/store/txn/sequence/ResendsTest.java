@@ -35,7 +35,9 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.request.Fingerprints;
+import io.tidemark.store.txn.request.OldSpellings;
 import io.tidemark.store.txn.request.QuotedNumbers;
+import io.tidemark.store.txn.request.UnfinishedUpgrade;
 import io.tidemark.store.txn.sequence.Leader.Reply;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowLimits;
@@ -52,6 +54,8 @@ import java.util.function.Function;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resend gets its first outcome or a refusal, however late it comes. */
 class ResendsTest {
@@ -396,8 +400,58 @@ class ResendsTest {
         .containsOnly(ErrorCode.REQUEST_ID_REUSED);
   }
 
+  @Test
+  void aHistoryThatBeganWithoutOldIdsSaysSo() {
+    leader.beginTerm();
+    send("pay-1", 1);
+
+    try (Snapshot head = leader.store.snapshot()) {
+      assertThat(new UnfinishedUpgrade().spellingsAt(head)).isEqualTo(OldSpellings.NONE);
+    }
+    assertThat(send("pay-1", 1).applied().duplicate()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anIdInQuotesIsStillFoundAfterTheFirstDate(boolean hasLeftTheWindow) {
+    leader.keepsDatesInOrder = false;
+    TxId ran = storeAsAnEarlierReleaseDid(request("\"pay-1\"", call("pay", 1)));
+    if (hasLeftTheWindow) {
+      leader.store.commit(ran);
+      var _ = leader.store.drain();
+      leader.store.reset();
+    }
+    leader.keepsDatesInOrder = true;
+    leader.newTerm(ran);
+    send("pay-2", 1);
+
+    assertThat(((Outcome.Refused) send("pay-1", 1).outcome).error().version()).contains(ran);
+    assertThat(paid()).isEqualTo(1);
+  }
+
+  /** A node may run requests while it replays the log of release 0.1.0. */
+  @Test
+  void anIdOfTheFirstReleaseIsFoundThoughItsTermHadNoneAtFirst() {
+    leader.keepsDatesInOrder = false;
+    leader.beginTerm();
+    var _ = leader.prepare(request("pay-2", call("pay", 1)));
+    Request old = request("pay-1", call("pay", 1));
+    TxId ran = store(old, RequestKeys.frozen(ANN.name(), old.requestId()));
+
+    assertThat(leader.execute(old).outcome).isEqualTo(new Outcome.Applied(ran, Result.NONE, true));
+
+    leader.keepsDatesInOrder = true;
+    leader.newTerm(ran);
+    send("pay-2", 1);
+    assertThat(leader.execute(old).outcome).isEqualTo(new Outcome.Applied(ran, Result.NONE, true));
+  }
+
   private TxId storeAsAnEarlierReleaseDid(Request request) {
-    var key = new StoredKey(RequestKeys.of(ANN.name(), RequestId.pack(request.requestId())));
+    return store(request, RequestKeys.of(ANN.name(), RequestId.pack(request.requestId())));
+  }
+
+  private TxId store(Request request, byte[] storedKey) {
+    var key = new StoredKey(storedKey);
     var envelope = new Envelope(0, ANN, "pay", Bytes.EMPTY, Fingerprints.of(request));
     byte[] row = RequestRow.of(envelope, Verdict.RETURNED, Bytes.EMPTY, 0).value().array();
     Reply stored =
