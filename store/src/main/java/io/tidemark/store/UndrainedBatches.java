@@ -98,9 +98,9 @@ final class UndrainedBatches {
     return found >= 0 ? found : pending.size();
   }
 
-  /** The window counts the payloads whose appended rows it lists. */
+  /** The window counts the payloads in which its appended rows lie. */
   private static long ownBytesOf(TxBatch batch) {
-    return AppendFinder.rowsOf(batch).count() > 0 ? BATCH_OVERHEAD_BYTES : sizeOf(batch);
+    return AppendFinder.rowsOf(batch).holdsPayload() ? BATCH_OVERHEAD_BYTES : sizeOf(batch);
   }
 
   static long sizeOf(TxBatch batch) {

@@ -18,6 +18,7 @@ public final class Appends {
   private static final int NUMBERS = 4;
 
   private static final int OVERHEAD_BYTES = 160;
+  private static final byte[] NO_PAYLOAD = {};
 
   private final long term;
   private final byte[] payload;
@@ -53,7 +54,12 @@ public final class Appends {
     return count;
   }
 
-  /** The heap that it holds on to, which includes the whole payload. */
+  /** Whether the values lie in the payload, and not in a copy. */
+  public boolean holdsPayload() {
+    return payload.length > 0;
+  }
+
+  /** The heap that it holds on to, which may include the whole payload. */
   public long heldBytes() {
     return (long) places.length * Integer.BYTES + keys.length + payload.length + OVERHEAD_BYTES;
   }
@@ -128,7 +134,11 @@ public final class Appends {
     private int[] places = new int[16 * NUMBERS];
     private int count;
 
+    /** How much of the payload the values take. */
+    private int payloadBytes;
+
     public void clear() {
+      payloadBytes = 0;
       keys.truncate(0);
       count = 0;
     }
@@ -148,6 +158,7 @@ public final class Appends {
       places[row * NUMBERS + VALUE_AT] = valueAt;
       places[row * NUMBERS + VALUE_LENGTH] = valueLength;
       keys.put(key);
+      payloadBytes += valueAt < 0 ? 0 : valueLength;
     }
 
     /** Adds a row whose value the payload has in another form. */
@@ -162,9 +173,21 @@ public final class Appends {
       return new Appends(term, payload, keys.array(), places, count);
     }
 
+    /** It copies the values if they would keep a payload alive that is mostly other writes. */
     public Appends build(long term, byte[] payload) {
-      return new Appends(
-          term, payload, keys.toArray(), Arrays.copyOf(places, count * NUMBERS), count);
+      int[] own = Arrays.copyOf(places, count * NUMBERS);
+      if (2L * payloadBytes >= payload.length) {
+        return new Appends(term, payload, keys.toArray(), own, count);
+      }
+      byte[] all = Arrays.copyOf(keys.array(), keys.size() + payloadBytes);
+      for (int at = 0, end = keys.size(); at < own.length; at += NUMBERS) {
+        if (own[at + VALUE_AT] >= 0) {
+          System.arraycopy(payload, own[at + VALUE_AT], all, end, own[at + VALUE_LENGTH]);
+          own[at + VALUE_AT] = ~end;
+          end += own[at + VALUE_LENGTH];
+        }
+      }
+      return new Appends(term, NO_PAYLOAD, all, own, count);
     }
 
     private boolean follows(int row, ByteSlice key) {

@@ -92,7 +92,7 @@ final class RandomBatches {
   private byte[] value() {
     return random.nextInt(3) == 0
         ? Bytes.ofLong(random.nextInt()).array()
-        : bytes(random.nextInt(60));
+        : bytes(random.nextInt(300));
   }
 
   private byte[] bytes(int length) {

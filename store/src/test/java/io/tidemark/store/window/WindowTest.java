@@ -80,6 +80,22 @@ class WindowTest {
   }
 
   @Test
+  void aShortRowKeepsNoBatchOfLargeValuesAlive() {
+    var row = new StoredKey(RECORD.key(RecordKey.of(Bytes.EMPTY, 1, 0)));
+    var writer = new BatchWriter();
+    writer.begin(1, 1, 0);
+    writer.insert(TABLE.key(Bytes.EMPTY), new byte[1 << 20]);
+    writer.insert(row.bytes(), new byte[] {7});
+    writer.endTransaction();
+    TxBatch batch = writer.seal();
+    window.write(batch);
+    window.advance(batch);
+
+    assertThat(window.bytesAbove(0)).isLessThan(3 << 19);
+    assertThat(window.view().find(row, 0, 1).value()).containsExactly(7);
+  }
+
+  @Test
   void anUndoneVersionThatWroteNothingNeverShowsItsSuccessorsWrites() {
     var key = new StoredKey(TABLE.key(Bytes.EMPTY));
     window.write(1, 1, key, new byte[] {1});

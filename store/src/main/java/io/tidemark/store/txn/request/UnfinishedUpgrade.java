@@ -83,7 +83,8 @@ public final class UnfinishedUpgrade {
     }
     OldSpellings stored = OldSpellings.ANY;
     if (!hasRunFirstRelease(state)) {
-      stored = state.read(OldSpellings.PROOF_OF_NONE) == null ? OldSpellings.QUOTED : OldSpellings.NONE;
+      stored =
+          state.read(OldSpellings.PROOF_OF_NONE) == null ? OldSpellings.QUOTED : OldSpellings.NONE;
     }
     spellings = new Spellings(term, stored);
     return stored;
