@@ -31,6 +31,7 @@ import io.tidemark.store.window.Span;
 import io.tidemark.store.window.Spans;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowView;
+import io.tidemark.store.window.counter.CounterPlace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -262,6 +263,14 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
       values[i] = found == null ? stored[next++] : WindowView.valueOf(found);
     }
     return values;
+  }
+
+  /**
+   * Whether this version's leader is likely to have the counter, so that an add need not read it.
+   */
+  public boolean leaderKeeps(StoredKey counter) {
+    long place = CounterPlace.of(counter.bytes(), 0, counter.bytes().length);
+    return window.counterTags().suggest(place, version.term());
   }
 
   /** No row that {@link SettingsCache#covers} was written above this sequence number. */

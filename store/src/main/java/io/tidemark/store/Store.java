@@ -53,7 +53,7 @@ public final class Store {
   public Store(Engine engine, WindowLimits limits) {
     this.engine = engine;
     this.limits = limits;
-    this.window = new Window(engine.position(), limits.generationWrites());
+    this.window = new Window(engine.position(), limits);
     this.backlog = new UndrainedBatches();
     this.storedDate = new StoredDate(engine);
     storedDate.tryToRead();

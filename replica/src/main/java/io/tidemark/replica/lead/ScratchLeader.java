@@ -2,6 +2,7 @@ package io.tidemark.replica.lead;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogEntry;
@@ -11,6 +12,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
@@ -22,6 +24,7 @@ import io.tidemark.store.txn.execute.WriteCodec;
 import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
+import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,14 +33,16 @@ import java.util.Queue;
 
 /**
  * Does a leader's work on proposals for {@link JitWarmUp}: it sequences them, packs the entries and
- * encodes the answers, and then drops all of that. A run carries all that it read, so its store
- * needs the head's position but no rows.
+ * encodes the answers, and then drops all of that. A run carries all that it read, and any counter
+ * will do for its adds, so the store needs the head's position but no rows.
  */
 final class ScratchLeader implements Sequencer.Output<Slot> {
   /** The window reaches this far below the head, or it would find every run too old. */
   private static final int WINDOW_VERSIONS = 500_000;
 
   private static final WindowLimits LIMITS = new WindowLimits(1 << 20, 64 << 20, 1 << 9);
+
+  private static final Bytes AMPLE_COUNTER = Bytes.ofLong(1L << 32);
 
   private final Preparer preparer;
   private final TxId head;
@@ -147,6 +152,11 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
   @Override
   public void rerun(Rerun<Slot> rerun) {
     reruns.add(rerun);
+  }
+
+  @Override
+  public Versioned counterIn(Store scratch, StoredKey key) {
+    return new Versioned(head.term(), scratch.drained().seqno(), AMPLE_COUNTER.array());
   }
 
   private record Answering(Answers answers) implements ProposedWrites.Sender<Slot> {

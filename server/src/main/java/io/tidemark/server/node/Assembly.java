@@ -127,7 +127,7 @@ final class Assembly implements AutoCloseable {
     try {
       var dataFolder = new FileDisk(storage.folder().path());
       keptPins = new KeptPins(dataFolder, history);
-      var store = new Store(storage.engine(), WindowLimits.defaults());
+      var store = new Store(storage.engine(), WindowLimits.defaults().withRoomForCounters());
       this.store = store;
       var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       var procedureMeters = new ProcedureMeters(meters);

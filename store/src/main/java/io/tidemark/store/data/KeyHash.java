@@ -28,7 +28,16 @@ public final class KeyHash {
   }
 
   public static long of(byte[] array, int offset, int length) {
-    long hash = SEED + length;
+    return of(SEED, array, offset, length);
+  }
+
+  /** The same in every process, for a table in which chosen collisions do no harm. */
+  public static long unseeded(byte[] array, int offset, int length) {
+    return of(0, array, offset, length);
+  }
+
+  private static long of(long seed, byte[] array, int offset, int length) {
+    long hash = seed + length;
     int end = offset + length;
     int at = offset;
     for (; at + Long.BYTES < end; at += Long.BYTES) {

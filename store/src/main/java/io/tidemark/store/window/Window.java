@@ -10,6 +10,9 @@ import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.data.batch.BatchReader;
+import io.tidemark.store.window.counter.CounterPlace;
+import io.tidemark.store.window.counter.CounterSlots;
+import io.tidemark.store.window.counter.CounterTags;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -40,6 +43,8 @@ public final class Window {
   private final Appends.Builder readAppends = new Appends.Builder();
   private final ByteSlice readKey = new ByteSlice();
   private final ByteSlice readValue = new ByteSlice();
+  private final CounterTags tags;
+  private final CounterSlots counters;
 
   // The writes that are staged: appended to the growing generation, and not yet linked.
   private final int[] stagedHashes = new int[MOST_STAGED];
@@ -70,14 +75,16 @@ public final class Window {
   private volatile WindowView view;
 
   /** An empty window over committed state at {@code position}. */
-  public Window(TxId position, int generationWrites) {
-    this.generationWrites = generationWrites;
+  public Window(TxId position, WindowLimits limits) {
+    this.generationWrites = limits.generationWrites();
+    this.tags = new CounterTags(limits.counterSlots());
+    this.counters = new CounterSlots(limits.counterSlots());
     this.versions = Versions.emptyAt(position.seqno());
     this.head = position;
     this.committed = position;
     this.termStarts = List.of(position);
     this.settings = new SettingsCache(position.seqno());
-    this.view = new WindowView(versions, head, committed, termStarts, lineage, settings);
+    this.view = new WindowView(versions, head, committed, termStarts, lineage, settings, tags);
   }
 
   public WindowView view() {
@@ -93,6 +100,9 @@ public final class Window {
         head.seqno());
     requireNext(batch);
     readAppends.clear();
+    if (batch.payload().length > 0) {
+      counters.clear();
+    }
     for (reader.open(batch); reader.next(); ) {
       if (reader.listsIn(readAppends)) {
         continue;
@@ -104,6 +114,10 @@ public final class Window {
         readValue.set(reader.valueArray(), reader.valueOffset(), reader.valueLength());
       }
       noteSetting(reader.seqno(), readKey);
+      long place = readValue.length() == Long.BYTES ? CounterPlace.of(readKey) : CounterPlace.NONE;
+      if (tags.opens(place, batch.term())) {
+        tags.note(place, batch.term());
+      }
       Generation generation = growingFor(reader.seqno());
       stage(
           StoredKey.hash(readKey),
@@ -159,6 +173,17 @@ public final class Window {
 
   /** The same from bytes where they lie, given the key's {@link StoredKey#hash}. */
   public void write(long term, long seqno, ByteSlice key, int hash, ByteSlice value) {
+    write(term, seqno, key, hash, CounterPlace.of(key), value);
+  }
+
+  /** The same, also given the key's {@link CounterPlace}. */
+  public void write(long term, long seqno, ByteSlice key, int hash, long place, ByteSlice value) {
+    if (place != CounterPlace.NONE) {
+      boolean isOpen = value.length() == Long.BYTES && tags.opens(place, term);
+      if (counters.write(term, seqno, key, place, value, isOpen)) {
+        tags.note(place, term);
+      }
+    }
     noteSetting(seqno, key);
     Generation generation = growingFor(seqno);
     generation.link(hash, generation.append(term, seqno, key, value));
@@ -177,6 +202,7 @@ public final class Window {
       termStarts = Stream.concat(termsAboveFloor(), Stream.of(start)).toList();
     }
     head = batch.last();
+    tags.show();
     publish();
   }
 
@@ -196,6 +222,26 @@ public final class Window {
   public boolean findAbove(ByteSlice key, int hash, long after, VersionSlice into) {
     return versions.findAbove(key, hash, after, addressThrough(after), into)
         || (key.firstByte() == Family.RECORD.code() && findAppended(key, after, into));
+  }
+
+  /**
+   * Points {@code into} at a counter's newest write, however old, if it is among the few that were
+   * kept of those written here.
+   *
+   * @param room eight bytes of the caller's, which get the value
+   */
+  public boolean findCounter(ByteSlice key, long place, byte[] room, VersionSlice into) {
+    return counters.find(key, place, room, into);
+  }
+
+  /** As {@link #prefetch}, for the slots of counters. */
+  public int prefetchCounters(long[] places, int count) {
+    return counters.prefetch(places, count);
+  }
+
+  /** As {@link #prefetch}, for keys that will be written and not looked up. */
+  public int prefetchForWrites(int[] hashes, int count) {
+    return growing == null ? 0 : growing.prefetchSlots(hashes, count);
   }
 
   /**
@@ -236,6 +282,7 @@ public final class Window {
   public void rollbackTo(TxId position) {
     requireUncommitted(position);
     openAppends = null;
+    counters.clear();
     // Also if the undone wrote nothing, or their views would show what comes in their place.
     if (Math.max(writtenSeqno, head.seqno()) > position.seqno()) {
       setVersions(versions.upTo(position.seqno()));
@@ -263,6 +310,7 @@ public final class Window {
 
   /** Starts again, empty, over other committed state. */
   public void reset(TxId position) {
+    counters.clear();
     lineage = lineage.endAt(Math.min(committed.seqno(), position.seqno()));
     setVersions(Versions.emptyAt(position.seqno()));
     growing = null;
@@ -399,6 +447,6 @@ public final class Window {
   }
 
   private void publish() {
-    view = new WindowView(versions, head, committed, termStarts, lineage, settings);
+    view = new WindowView(versions, head, committed, termStarts, lineage, settings, tags);
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.store.window;
 
 import io.tidemark.api.Check;
+import io.tidemark.store.window.counter.CounterSlots;
 
 /**
  * How far the window may run ahead of the engine before new writes are refused.
@@ -8,11 +9,27 @@ import io.tidemark.api.Check;
  * @param versions transactions that are applied and not yet in the engine
  * @param bytes the heap that they take; {@link #sparedBytes} come on top of this
  * @param generationWrites the writes in one generation, the unit in which memory is released
+ * @param counterSlots how many counters a leader keeps, so that runs need not fetch them. Members
+ *     work best with the same number
  */
-public record WindowLimits(long versions, long bytes, int generationWrites) {
+public record WindowLimits(long versions, long bytes, int generationWrites, int counterSlots) {
+  private static final long MOST_COUNTER_BYTES = 256 << 20;
+
   public WindowLimits {
     Check.that(versions > 0 && bytes > 0, "the window has room", versions, bytes);
     Check.that(generationWrites > 0, "a generation holds a write");
+    Check.that(Integer.bitCount(counterSlots) == 1, "the slots are a power of two");
+  }
+
+  /** With about as many slots as a generation has writes. */
+  public WindowLimits(long versions, long bytes, int generationWrites) {
+    this(versions, bytes, generationWrites, Integer.highestOneBit(generationWrites));
+  }
+
+  /** The same with a tenth of the heap for counters, as a node that may lead has. */
+  public WindowLimits withRoomForCounters() {
+    long room = Math.min(MOST_COUNTER_BYTES, Runtime.getRuntime().maxMemory() / 10);
+    return new WindowLimits(versions, bytes, generationWrites, CounterSlots.fitting(room));
   }
 
   /** The most heap that drained generations keep. A full one fits, unless the heap is tiny. */

@@ -4,6 +4,7 @@ import io.tidemark.api.Order;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
+import io.tidemark.store.window.counter.CounterTags;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -20,6 +21,7 @@ public final class WindowView {
   private final List<TxId> termStarts;
   private final Lineage lineage;
   private final SettingsCache settings;
+  private final CounterTags tags;
 
   WindowView(
       Versions versions,
@@ -27,13 +29,15 @@ public final class WindowView {
       TxId committed,
       List<TxId> termStarts,
       Lineage lineage,
-      SettingsCache settings) {
+      SettingsCache settings,
+      CounterTags tags) {
     this.versions = versions;
     this.head = head;
     this.committed = committed;
     this.termStarts = termStarts;
     this.lineage = lineage;
     this.settings = settings;
+    this.tags = tags;
   }
 
   /** A view that adds nothing to the committed state at this position. */
@@ -44,7 +48,8 @@ public final class WindowView {
         position,
         List.of(position),
         new Lineage(),
-        new SettingsCache(position.seqno()));
+        new SettingsCache(position.seqno()),
+        CounterTags.NONE);
   }
 
   /** What a key holds after the write that a lookup found: null if that was a deletion. */
@@ -74,6 +79,11 @@ public final class WindowView {
   /** The settings as they are from their last write up to the head. */
   public SettingsCache settings() {
     return settings;
+  }
+
+  /** Which counters the leader is likely to have at hand. Unlike all else here, these change. */
+  public CounterTags counterTags() {
+    return tags;
   }
 
   /** Whether another term's transaction is known to have this ID's sequence number. */

@@ -13,7 +13,7 @@ class FindAboveTest {
   private static final int WRITES_PER_TRANSACTION = 3;
   private static final int TRANSACTIONS = 250;
 
-  private final Window window = new Window(TxId.ZERO, 300);
+  private final Window window = new Window(TxId.ZERO, new WindowLimits(1, 1, 300));
 
   @Test
   void eachWriteIsFoundFromEveryEarlierVersionAndFromNoLaterOne() {

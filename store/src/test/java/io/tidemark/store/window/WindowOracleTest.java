@@ -120,7 +120,7 @@ class WindowOracleTest {
     Writer(Random random, int generationWrites) {
       this.random = random;
       this.batches = new RandomBatches(random);
-      this.window = new Window(ends.getFirst(), generationWrites);
+      this.window = new Window(ends.getFirst(), new WindowLimits(1, 1, generationWrites));
       this.plain = new PlainWindow(0, generationWrites);
       this.now = new Moment(window.view(), plain.versions(), 0);
     }

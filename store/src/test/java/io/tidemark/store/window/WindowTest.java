@@ -21,7 +21,7 @@ class WindowTest {
   private static final Space TABLE = new Space(Family.SMALL, "t");
   private static final Space RECORD = new Space(Family.RECORD, "r");
 
-  private final Window window = new Window(new TxId(1, 0), 1024);
+  private final Window window = new Window(new TxId(1, 0), new WindowLimits(1, 1, 1024));
 
   @Test
   void keysWithOneHashKeepTheirOwnVersions() {

@@ -24,12 +24,15 @@ public final class KeyShape {
   private KeyShape() {}
 
   public static int of(ByteSlice key) {
-    byte[] array = key.array();
-    int shape = Space.prefixLength(array, key.offset());
-    Check.that(shape <= 0xFF, "a table's name is short", shape, key.length());
-    int at = key.offset() + shape;
+    return of(key.array(), key.offset(), key.length());
+  }
+
+  public static int of(byte[] array, int offset, int length) {
+    int shape = Space.prefixLength(array, offset);
+    Check.that(shape <= 0xFF, "a table's name is short", shape, length);
+    int at = offset + shape;
     // A stamp is not yet known, and may hold the byte of a slash.
-    int end = key.end() - (key.firstByte() == Family.RECORD.code() ? Stamp.BYTES : 0);
+    int end = offset + length - (array[offset] == Family.RECORD.code() ? Stamp.BYTES : 0);
     for (int shift = Byte.SIZE; shift < BITS; shift += Byte.SIZE) {
       int slash = Words.indexOf(array, (byte) '/', at, Math.min(end, at + Limits.NAME_CHARS + 1));
       if (slash - at < SHORTEST_NAME) {

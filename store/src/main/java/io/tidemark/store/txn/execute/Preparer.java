@@ -508,7 +508,11 @@ public final class Preparer {
       throw e;
     }
     context.requireIntact();
-    context.readWriteSet().fetchDeferred();
+    if (kind == RunningCall.Kind.FIRST_RUN) {
+      context.readWriteSet().fetchWhatLeaderLacks();
+    } else {
+      context.readWriteSet().fetchDeferred(); // The later runs of a rerun go on from its sums.
+    }
     return returned;
   }
 

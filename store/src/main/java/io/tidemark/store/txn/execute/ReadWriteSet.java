@@ -404,6 +404,22 @@ final class ReadWriteSet implements StoredReader {
     }
   }
 
+  /**
+   * Like {@link #fetchDeferred}, but passes over the counters that the run only adds to and that
+   * the leader is likely to have.
+   */
+  void fetchWhatLeaderLacks() {
+    int kept = 0;
+    for (int i = 0; i < deferred.size(); i++) {
+      KeyAccess access = deferred.get(i);
+      if (!access.hasAdd() || access.isSet || !snapshot.leaderKeeps(access.key)) {
+        deferred.set(kept++, access);
+      }
+    }
+    deferred.subList(kept, deferred.size()).clear();
+    fetchDeferred();
+  }
+
   /** Looks up the keys that the run has only written, many at once so that their waits overlap. */
   void fetchDeferred() {
     if (deferred.size() == 1) {

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Bound;
+import io.tidemark.api.procedure.Decline;
 import io.tidemark.store.data.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,23 +35,25 @@ final class Counters {
     return value == null ? 0 : (long) ByteWriter.LONG.get(value, 0);
   }
 
-  /**
-   * Throws the reason, if the adds cannot be made to a key that holds {@code base}. An overflow
-   * comes last.
-   */
+  /** Throws the reason, if the adds cannot be made to a key that holds {@code base}. */
   static void requireWithin(List<Bound> bounds, byte[] key, byte @Nullable [] base, long delta) {
-    long before = numberIn(base, key);
+    Decline decline = breach(bounds, base == null, numberIn(base, key), delta);
+    if (decline != null) {
+      throw decline;
+    }
+  }
+
+  /** That reason, or null. An overflow comes last. */
+  static @Nullable Decline breach(List<Bound> bounds, boolean isAbsent, long before, long delta) {
     long total = LongMath.saturatedAdd(before, delta);
     for (Bound bound : bounds) {
-      if (base == null && bound.absent() != null) {
-        throw bound.absent();
+      if (isAbsent && bound.absent() != null) {
+        return bound.absent();
       }
       if (total < bound.min() || total > bound.max()) {
-        throw bound.outside();
+        return bound.outside();
       }
     }
-    if (overflows(before, delta)) {
-      throw Bound.OVERFLOW;
-    }
+    return overflows(before, delta) ? Bound.OVERFLOW : null;
   }
 }

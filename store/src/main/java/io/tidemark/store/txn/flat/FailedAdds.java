@@ -6,7 +6,6 @@ import io.tidemark.api.Json;
 import io.tidemark.api.Shortfall;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
-import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.txn.Result;
 import java.util.ArrayList;
@@ -25,15 +24,20 @@ public final class FailedAdds {
    * @throws TidemarkException if it adds to a value that is no counter
    */
   public static Result.Declined explain(FlatRun run) {
-    List<FlatKey> failed = run.keys().filter(key -> key.hasAdd() && !key.resolve()).toList();
-    Decline first = firstDecline(failed, run);
+    List<Failed> failed = new ArrayList<>(1);
+    for (int i = 0; i < run.keyCount(); i++) {
+      FlatKey key = run.key(i);
+      if (key.hasAdd() && !key.resolve()) {
+        failed.add(new Failed(key, run));
+      }
+    }
+    Decline first = firstDecline(failed);
     String reason = first.reason();
     List<Shortfall> found = new ArrayList<>();
     for (int i = 0; i < failed.size() && found.size() < Shortfall.MOST; i++) {
-      FlatKey key = failed.get(i);
-      long amount = shortfall(key, run, reason);
+      long amount = failed.get(i).shortfall(reason);
       if (amount > 0) {
-        found.add(new Shortfall(Space.userKey(key.key().toArray()).asUtf8(), amount));
+        found.add(new Shortfall(Space.userKey(failed.get(i).key).asUtf8(), amount));
       }
     }
     return new Result.Declined(
@@ -44,38 +48,47 @@ public final class FailedAdds {
    * An overflow is the reason only if there is no other. Otherwise a caller could add a huge amount
    * that nothing covers to a counter that it may not read, and learn its value from the reason.
    */
-  private static Decline firstDecline(List<FlatKey> failed, FlatRun run) {
-    for (FlatKey key : failed) {
-      byte[] base = key.base().isAbsent() ? null : key.base().toArray();
-      try {
-        Counters.requireWithin(key.bounds(run.bytes()), key.key().toArray(), base, key.delta());
-      } catch (Decline decline) {
-        if (!decline.equals(Bound.OVERFLOW)) {
-          return decline;
-        }
+  private static Decline firstDecline(List<Failed> failed) {
+    for (Failed each : failed) {
+      Decline decline = Counters.breach(each.bounds, each.isAbsent, each.before, each.delta);
+      if (decline != null && !decline.equals(Bound.OVERFLOW)) {
+        return decline;
       }
     }
     return Bound.OVERFLOW;
   }
 
-  /**
-   * How far the adds leave the counter below a bound that has this reason and asks to be named.
-   * Zero if they do not.
-   */
-  private static long shortfall(FlatKey key, FlatRun run, String reason) {
-    ByteSlice base = key.base();
-    if (!base.isAbsent() && base.length() != Long.BYTES) {
-      return 0;
+  /** The adds to one key. */
+  private static final class Failed {
+    final byte[] key;
+    final List<Bound> bounds;
+    final boolean isAbsent;
+    final long before;
+    final long delta;
+
+    Failed(FlatKey adds, FlatRun run) {
+      key = adds.key().toArray();
+      bounds = adds.bounds(run.bytes());
+      isAbsent = adds.base().isAbsent();
+      before = Counters.numberIn(isAbsent ? null : adds.base().toArray(), key);
+      delta = adds.delta();
     }
-    long total = LongMath.saturatedAdd(base.isAbsent() ? 0 : base.asLong(), key.delta());
-    long worst = 0;
-    for (Bound bound : key.bounds(run.bytes())) {
-      if (bound.named()
-          && bound.outside().reason().equals(reason)
-          && (!base.isAbsent() || bound.absent() == null)) {
-        worst = Math.max(worst, LongMath.saturatedSubtract(bound.min(), total));
+
+    /**
+     * How far they leave the counter below a bound that has this reason and asks to be named. Zero
+     * if they do not.
+     */
+    long shortfall(String reason) {
+      long total = LongMath.saturatedAdd(before, delta);
+      long worst = 0;
+      for (Bound bound : bounds) {
+        if (bound.named()
+            && bound.outside().reason().equals(reason)
+            && (!isAbsent || bound.absent() == null)) {
+          worst = Math.max(worst, LongMath.saturatedSubtract(bound.min(), total));
+        }
       }
+      return worst;
     }
-    return worst;
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.store.txn.flat;
 
+import io.tidemark.api.Check;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.store.data.ByteReader;
@@ -7,11 +8,14 @@ import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.VersionSlice;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.KeyShape;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
+import io.tidemark.store.window.counter.CounterPlace;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One key of a {@link FlatRun}: what the run read of it and would write to it. It points into the
@@ -24,17 +28,22 @@ public final class FlatKey {
   private final ByteSlice value = new ByteSlice();
   private final VersionSlice fetched = new VersionSlice();
 
-  /** The key's newest write after the run's version, if it {@link #wasWrittenSince}. */
-  private final VersionSlice newer = new VersionSlice();
+  /** The key as it is now, if that {@link #isNewestKnown}. */
+  private final VersionSlice newest = new VersionSlice();
+
+  private final byte[] keptCounter = new byte[Long.BYTES];
 
   private final ByteSlice predicted = new ByteSlice();
 
   private int flags;
   private int hash;
+  private long place;
   private int shape;
   private int dateOffset;
   private boolean isAppended;
-  private boolean wasWrittenSince;
+
+  /** For a key that the run fetched or read, this means that it was written since. */
+  private boolean isNewestKnown;
 
   private long delta;
 
@@ -59,6 +68,16 @@ public final class FlatKey {
   /** The hash of the key, unless it {@link #isAppended}. */
   public int hash() {
     return hash;
+  }
+
+  /** See {@link CounterPlace}. */
+  public long place() {
+    return place;
+  }
+
+  /** Whether the run adds to the key, and leaves it to the sequencer to find what it holds. */
+  public boolean isUnfetchedCounter() {
+    return (flags & (RunFormat.ADD | RunFormat.SET | RunFormat.FETCHED | READS)) == RunFormat.ADD;
   }
 
   /** See {@link KeyShape}. */
@@ -90,12 +109,12 @@ public final class FlatKey {
 
   /** The key in the run's snapshot, and after {@link #catchUp} the key as it is now. */
   public VersionSlice prior() {
-    return wasWrittenSince ? newer : fetched;
+    return isNewestKnown ? newest : fetched;
   }
 
   /** False after a blind write, unless the window has the key. */
   public boolean isPriorKnown() {
-    return wasWrittenSince || has(RunFormat.FETCHED);
+    return isNewestKnown || has(RunFormat.FETCHED);
   }
 
   /**
@@ -113,7 +132,20 @@ public final class FlatKey {
 
   /** Takes the key's newest write after the run's version as its prior, if there is one. */
   void catchUp(Window window, long runSeqno) {
-    wasWrittenSince = !isAppended && window.findAbove(key, hash, runSeqno, newer);
+    isNewestKnown =
+        (isUnfetchedCounter() && window.findCounter(key, place, keptCounter, newest))
+            || (!isAppended && window.findAbove(key, hash, runSeqno, newest));
+  }
+
+  /** Whether {@link #catchUp} has found nothing for the adds to start from. */
+  boolean lacksBase() {
+    return !isNewestKnown && isUnfetchedCounter();
+  }
+
+  /** Takes what the key holds by now, or null if it is absent. */
+  void setBase(@Nullable Versioned now) {
+    newest.set(now);
+    isNewestKnown = true;
   }
 
   /** Whether what the run read is still so, as of the last {@link #catchUp}. */
@@ -121,7 +153,7 @@ public final class FlatKey {
     // An absent key has no version, so a delete leaves it as it was.
     boolean wasAbsent = has(RunFormat.FETCHED) && !has(RunFormat.FOUND);
     return !isRead()
-        || (!(wasWrittenSince && has(RunFormat.READS_VERSION) && !wasAbsent)
+        || (!(isNewestKnown && has(RunFormat.READS_VERSION) && !wasAbsent)
             && seen().matches(prior()));
   }
 
@@ -141,6 +173,7 @@ public final class FlatKey {
 
   /** Sums the adds and the prior, and returns false if that fails or breaks a bound. */
   boolean resolve() {
+    Check.that(isPriorKnown() || has(RunFormat.SET), "an add knows what it starts from");
     return addTo(base());
   }
 
@@ -193,7 +226,8 @@ public final class FlatKey {
     key.set(array, at, length);
     isAppended = Stamp.isUnsequenced(key);
     hash = isAppended ? 0 : StoredKey.hash(key);
-    wasWrittenSince = false;
+    place = CounterPlace.of(key);
+    isNewestKnown = false;
     dateOffset = KeyAccess.UNDATED;
     if (has(RunFormat.PUT)) {
       readValue(in, arguments, attached);
@@ -243,7 +277,7 @@ public final class FlatKey {
     key.setAbsent();
     value.setAbsent();
     fetched.setAbsent();
-    newer.setAbsent();
+    newest.setAbsent();
     predicted.setAbsent();
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.EnvelopeSlices;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
@@ -14,6 +15,7 @@ import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -186,6 +188,20 @@ public final class FlatRun {
       }
     }
     return null;
+  }
+
+  /**
+   * Reads the counters that the run left to the sequencer, and that {@link #findStaleRead} did not
+   * find. That is rare. No write to those is above the run's version.
+   *
+   * @param head reads the state at that version or a later one, and may throw
+   */
+  public void readMissingCounters(Function<StoredKey, @Nullable Versioned> head) {
+    for (int i = 0; i < keyCount; i++) {
+      if (keys[i].lacksBase()) {
+        keys[i].setBase(head.apply(keys[i].toStoredKey()));
+      }
+    }
   }
 
   /** Adds to the priors. If it returns false, {@link FailedAdds} says why. */

@@ -3,7 +3,6 @@ package io.tidemark.store.txn.flat;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Bound;
-import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Verdict;
@@ -140,7 +139,7 @@ public final class FlatRunWriter {
     if (access.hasAdd()) {
       flags |= putAdds(access.delta(), access.forDelta(access.bounds()));
     }
-    long shape = KeyShape.of(ByteSlice.of(key));
+    long shape = KeyShape.of(key, 0, key.length);
     ByteWriter.LONG.set(
         out.array(),
         keyStart,

@@ -1,7 +1,9 @@
 package io.tidemark.store.txn.sequence;
 
+import io.tidemark.store.txn.flat.FlatKey;
 import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.window.Window;
+import io.tidemark.store.window.counter.CounterPlace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,8 +22,12 @@ final class Contenders<T> {
   private final Window window;
   private final List<Contender<T>> all = new ArrayList<>();
   private final int[] hashes = new int[MOST_KEYS];
+  private final int[] unsoughtHashes = new int[MOST_KEYS];
+  private final long[] places = new long[MOST_KEYS];
   private int count;
   private int keys;
+  private int unsought;
+  private int placed;
   private long oldestSeqno = Long.MAX_VALUE;
 
   /** How many have been handed out since the last {@link #clear}. */
@@ -35,7 +41,7 @@ final class Contenders<T> {
   }
 
   boolean isFull() {
-    return count == MOST_RUNS || keys == MOST_KEYS;
+    return count == MOST_RUNS || keys + unsought >= MOST_KEYS;
   }
 
   /** A free one to open a run in. It joins the group only by {@link #keep}. */
@@ -53,20 +59,30 @@ final class Contenders<T> {
     if (!run.requestKey().isAbsent()) {
       hashes[keys++] = run.requestHash();
     }
-    for (int i = 0; i < run.keyCount() && keys < MOST_KEYS; i++) {
-      if (!run.key(i).isAppended()) {
-        hashes[keys++] = run.key(i).hash();
+    for (int i = 0; i < run.keyCount() && keys + unsought < MOST_KEYS; i++) {
+      FlatKey key = run.key(i);
+      if (key.isUnfetchedCounter()) {
+        unsoughtHashes[unsought++] = key.hash();
+      } else if (!key.isAppended()) {
+        hashes[keys++] = key.hash();
+      }
+      if (key.place() != CounterPlace.NONE && key.isWrite()) {
+        places[placed++] = key.place();
       }
     }
   }
 
   /** Prefetches for the group, gives each of its runs its turn, and starts an empty group. */
   void drain(Consumer<Contender<T>> turn) {
+    sink += window.prefetchCounters(places, placed);
+    sink += window.prefetchForWrites(unsoughtHashes, unsought);
     sink += window.prefetch(hashes, keys, oldestSeqno);
     oldestSeqno = Long.MAX_VALUE;
     int opened = count;
     count = 0;
     keys = 0;
+    unsought = 0;
+    placed = 0;
     for (int i = 0; i < opened; i++) {
       turn.accept(all.get(i));
     }

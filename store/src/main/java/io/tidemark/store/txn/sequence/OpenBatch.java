@@ -206,7 +206,7 @@ final class OpenBatch {
     if (value.isAbsent() && write.isPriorKnown() && write.prior().isAbsent()) {
       return; // Deleting an absent key changes nothing.
     }
-    window.write(term, seqno, write.key(), write.hash(), value);
+    window.write(term, seqno, write.key(), write.hash(), write.place(), value);
     if (write.isPriorKnown()) {
       writer.replace(write.key(), write.shape(), value, write.prior());
     } else {

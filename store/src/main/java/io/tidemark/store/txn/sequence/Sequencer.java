@@ -4,11 +4,13 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
@@ -37,6 +39,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +118,18 @@ public final class Sequencer<T> {
     default @Nullable TidemarkException objectionTo(FlatRun run) {
       return null;
     }
+
+    /**
+     * A counter at the store's head, for a run that did not fetch it. Only a rehearsal, whose store
+     * has no rows, answers otherwise.
+     *
+     * @throws NotInMemory if that would have to wait for the disk
+     */
+    default @Nullable Versioned counterIn(Store store, StoredKey key) {
+      try (Snapshot head = store.snapshot()) {
+        return head.inMemory().read(key);
+      }
+    }
   }
 
   private final Store store;
@@ -134,6 +149,8 @@ public final class Sequencer<T> {
   private final SequencerTime time = new SequencerTime();
   private final VersionSlice requestRow = new VersionSlice();
 
+  private final Function<StoredKey, @Nullable Versioned> counters;
+
   /** To the open batch's date. */
   private @Nullable TidemarkException objection;
 
@@ -146,6 +163,7 @@ public final class Sequencer<T> {
     this.term = term;
     this.window = store.window();
     this.output = output;
+    this.counters = key -> output.counterIn(store, key);
     this.batch = new OpenBatch(store, term);
     this.contenders = new Contenders<>(window);
     this.noRanges = new RangeCheck(window, List.of());
@@ -384,6 +402,9 @@ public final class Sequencer<T> {
     if (stale != null) {
       return lose(contender, stale);
     }
+    if (!findCounters(run)) {
+      return lose(contender, null);
+    }
     if (time.millis() >= run.expiryMillis()) {
       contender.prepared().attempt.moveOnTo(time.millis());
       return lose(contender, null);
@@ -467,6 +488,16 @@ public final class Sequencer<T> {
     Prepared<T> own = contender.ifPrepared();
     byte[] inRange = own == null || own.ranges.isEmpty() ? null : ranges.written(own);
     return inRange == null ? null : new StoredKey(inRange);
+  }
+
+  /** Returns false if only the disk has a counter that the run left to the sequencer. */
+  private boolean findCounters(FlatRun run) {
+    try {
+      run.readMissingCounters(counters);
+      return true;
+    } catch (NotInMemory | TidemarkException _) {
+      return false;
+    }
   }
 
   private Fate conclude(Contender<T> contender) {

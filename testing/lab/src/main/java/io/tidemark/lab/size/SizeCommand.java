@@ -91,7 +91,7 @@ public final class SizeCommand implements Callable<Integer> {
     try (Engine engine = trial.restart(folder, options)) {
       TxId loaded = engine.position();
       engine.holdHistory(loaded::seqno);
-      Store store = new Store(engine, WindowLimits.defaults());
+      Store store = new Store(engine, WindowLimits.defaults().withRoomForCounters());
       say("Settling");
       trial.settle(engine, store, executors, rate, Duration.ofSeconds(seconds));
       trial.rollBack(store);

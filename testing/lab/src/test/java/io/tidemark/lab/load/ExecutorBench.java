@@ -25,6 +25,7 @@ import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
+import io.tidemark.store.os.HugePages;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
@@ -69,7 +70,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private static final int DRAIN_EVERY = 16_000;
   private static final int ROUNDS = 4;
   private static final int TRANSACTIONS_PER_MILLI = 90;
-  private static final WindowLimits LIMITS = WindowLimits.defaults();
+  private static final WindowLimits LIMITS = WindowLimits.defaults().withRoomForCounters();
 
   /** Threads that work beside the stages, by how their names begin. */
   private static final Map<String, String> BACKGROUND =
@@ -92,7 +93,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private final Deque<Proposal> proposals = new ArrayDeque<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private final long startMillis = System.currentTimeMillis();
-  private final Window follower = new Window(new TxId(1, 1), LIMITS.generationWrites());
+  private final Window follower = new Window(new TxId(1, 1), LIMITS);
   private final List<TxBatch> unapplied = new ArrayList<>();
   private final List<Prepared<Optional<Order>>> own = new ArrayList<>();
   private final List<Optional<Order>> applied = new ArrayList<>();
@@ -177,6 +178,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   }
 
   public static void main(String[] args) throws IOException {
+    var _ = HugePages.moveHeap(); // As a node does.
     Path folder = Files.createTempDirectory("tidemark-executor-bench");
     try (Engine engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
       ExecutorBench bench = new ExecutorBench(engine, Integer.parseInt(args[0]));

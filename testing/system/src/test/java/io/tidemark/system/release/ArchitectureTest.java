@@ -47,7 +47,7 @@ class ArchitectureTest {
           "io.tidemark.consensus..",
           "io.tidemark.replica..",
           "io.tidemark.store",
-          "io.tidemark.store.window",
+          "io.tidemark.store.window..",
           "io.tidemark.store.rights",
           "io.tidemark.store.txn..");
 
