@@ -77,6 +77,11 @@ public final class DrillCommand implements Verb, Callable<Integer> {
   int nodes = 7;
 
   @Option(
+      names = "--cores",
+      description = "Give each node so many cores of its own, and the load the rest. Default: share.")
+  int cores;
+
+  @Option(
       names = "--depth",
       description = "For rollback: the versions to undo. Default: ${DEFAULT-VALUE}.")
   int depth = 60_000;
@@ -126,8 +131,9 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       Drill drill = drill();
       return install != null ? drill.run(settings(drill), install) : drill.run(settings(drill));
     }
-    if (install != null) {
-      throw new IllegalArgumentException("--install is for a local cluster, not for --cluster");
+    if (install != null || cores != 0) {
+      throw new IllegalArgumentException(
+          (install != null ? "--install" : "--cores") + " is for a local cluster, not for --cluster");
     }
     if (name.equals(OBSERVE)) {
       return Drill.observe(cluster, settings(Drill.CHAOS));
@@ -162,6 +168,7 @@ public final class DrillCommand implements Verb, Callable<Integer> {
         Duration.ofSeconds(seconds),
         accounts != null ? accounts : like == Drill.DESIGN_SIZE ? 2_000_000 : 200_000,
         nodes,
+        cores,
         depth,
         pending,
         full || like == Drill.DESIGN_SIZE,

@@ -1,5 +1,6 @@
 package io.tidemark.lab.drill;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.lab.load.BankEvents;
 import io.tidemark.lab.load.drive.Settled;
@@ -16,8 +17,13 @@ import org.jspecify.annotations.Nullable;
  * late they end. Times are those of {@link System#nanoTime}. Thread-safe.
  */
 final class Delays implements Consumer<Settled> {
+  private static final long SLICE_NANOS = 500_000_000;
+
   private final @Nullable BankEvents events;
   private final NavigableMap<Long, Waits> excess = new TreeMap<>();
+
+  /** The same by slices of time, which show when the slow writes fell due. */
+  private final NavigableMap<Long, Waits> slices = new TreeMap<>();
 
   /** Without {@code events}, only writes are timed. */
   Delays(@Nullable BankEvents events) {
@@ -35,7 +41,10 @@ final class Delays implements Consumer<Settled> {
   public synchronized void accept(Settled write) {
     Map.Entry<Long, Waits> span = excess.floorEntry(write.dueNanos());
     if (span != null) {
-      span.getValue().record(write.answeredNanos() - write.dueNanos() - write.floorNanos());
+      long nanos = write.answeredNanos() - write.dueNanos() - write.floorNanos();
+      span.getValue().record(nanos);
+      long slice = write.dueNanos() - (write.dueNanos() - span.getKey()) % SLICE_NANOS;
+      slices.computeIfAbsent(slice, _ -> Waits.coarse()).record(nanos);
     }
   }
 
@@ -48,6 +57,8 @@ final class Delays implements Consumer<Settled> {
         .put("excess_p50_ms", millisAt(writes, 50))
         .put("excess_p99_ms", millisAt(writes, 99))
         .put("event_delay_p99_ms", millisAt(heard, 99));
+    ArrayNode course = figures.putArray("excess_p99_ms_each_half_s");
+    slices.subMap(fromNanos, toNanos).values().forEach(s -> course.add(Math.round(s.millisAt(99))));
   }
 
   /** Null if nothing was timed, which zero would hide. */

@@ -74,7 +74,8 @@ public enum Drill {
       options.requireRoom(settings.accounts(), SHORT_DETAILS_BYTES);
     }
     settings.progress().accept("starting " + settings.voters() + " nodes");
-    try (LocalCluster cluster = options.start();
+    try (var _ = CoreShares.deal(settings, options);
+        LocalCluster cluster = options.start();
         Trial trial = begin(cluster::file, cluster.nodes(), settings);
         var stage = new Stage(cluster, trial, settings)) {
       try {

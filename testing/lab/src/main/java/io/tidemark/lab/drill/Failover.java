@@ -43,18 +43,19 @@ final class Failover {
     stage.hold(0.1);
     String leader = stage.nodes.awaitLeader();
     stage.trial.note("the leader " + leader + " is " + how.replace('_', ' '));
-    long lostAt = stage.trial.now();
+    long lostAt = stage.trial.beginSpan();
     fault.accept(leader);
     String next = stage.nodes.awaitLeader(stage.network.others(List.of(leader)));
     stage.trial.note(next + " leads");
     stage.hold(0.2);
-    long returnedAt = stage.trial.now();
+    long returnedAt = stage.trial.beginSpan();
     stage.mend();
     stage.awaitHealthy();
     stage.trial.measure(
         timeline -> {
           ObjectNode round = stage.trial.figures().putObject(how);
           round.put("commit_gap_ms", timeline.longestGap(lostAt, returnedAt).millis());
+          stage.trial.describeDelays(lostAt, returnedAt, round);
           long gapStart = timeline.longestGap(lostAt, returnedAt).startNanos();
           round.put(
               "recovery_s", timeline.secondsUntilCalm(gapStart).map(Figures::rounded).orElse(null));

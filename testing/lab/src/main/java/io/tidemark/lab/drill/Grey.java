@@ -27,6 +27,7 @@ final class Grey {
     Trial trial = stage.trial;
     trial.note(fault.toString());
     long start = trial.beginSpan();
+    int leadersBefore = trial.load.watch().leadersSeen();
     var _ = trial.limits.takeCommonest();
     fault.begin(stage);
     stage.hold(0.12);
@@ -37,10 +38,11 @@ final class Grey {
     trial.letBacklogClear();
     stage.hold(0.05);
     long end = trial.now();
+    int leaderChanges = trial.load.watch().leadersSeen() - leadersBefore;
     trial.measure(
         timeline -> {
           Double recovery = timeline.secondsUntilUsual(mended).map(Figures::rounded).orElse(null);
-          trial.listFault(fault.toString(), start, mended).put("recovery_s", recovery);
+          trial.listFault(fault.toString(), start, mended).put("recovery_s", recovery).put("leader_changes", leaderChanges);
           ObjectNode figures = trial.figures().putObject(fault.toString());
           figures
               .put("commit_gap_ms", timeline.longestGap(start, end).millis())

@@ -20,6 +20,8 @@ enum GreyFault {
   /** The leader loses as many links as it can spare, and everyone else still reaches both sides. */
   HALF_BROKEN_MESH,
   EMPTIED_FOLLOWER,
+  /** No fault, which shows what the others' figures should be compared with. */
+  NONE,
   STARVED_FOLLOWER,
   STARVED_LEADER;
 
@@ -60,6 +62,7 @@ enum GreyFault {
         bothWays(stage, List.of(leader), spared, Conditions::withCut);
       }
       case EMPTIED_FOLLOWER -> stage.empty(stage.pickOne(followers));
+      case NONE -> {}
       case STARVED_FOLLOWER -> stage.starve(stage.trial.nearestToLargestBank(followers));
       case STARVED_LEADER -> stage.starve(leader);
     }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
  * @param rate the background load, in writes a second
  * @param warmUp for how long the load rises before the first fault
  * @param length about how long the faults go on
+ * @param coresEach how many cores each node of a local cluster has to itself; zero to share them all
  * @param depth how many versions the rollback drill undoes, at least
  * @param asksForPending whether every transfer of the load takes its Pending ID first
  * @param full whether every bank follows its events, and a local cluster has an archive
@@ -25,6 +26,7 @@ public record Settings(
     Duration length,
     int accounts,
     int voters,
+    int coresEach,
     int depth,
     boolean asksForPending,
     boolean full,
@@ -37,6 +39,9 @@ public record Settings(
     if (rate < 1 || !length.isPositive() || !warmUp.isPositive() || depth < 1) {
       throw new IllegalArgumentException(
           "the rate, the warm-up, the seconds and the depth must be above zero");
+    }
+    if (coresEach < 0) {
+      throw new IllegalArgumentException("--cores cannot be below zero");
     }
     if (voters < 3) {
       throw new IllegalArgumentException("a drill needs at least three nodes");

@@ -19,6 +19,7 @@ public final class Watch implements AutoCloseable {
   private final List<Thread> threads;
   private final List<Consumer<NodeStatus>> listeners = new CopyOnWriteArrayList<>();
   private volatile Reign reign;
+  private int leadersSeen = 1;
 
   /** A leader, and the floor that it gives a bank in each region. */
   private record Reign(long term, String leader, Map<String, Long> floorNanos) {}
@@ -35,6 +36,11 @@ public final class Watch implements AutoCloseable {
   /** The last node that was seen to lead. */
   public String leader() {
     return reign.leader();
+  }
+
+  /** How many nodes have been seen to lead in turn. */
+  public synchronized int leadersSeen() {
+    return leadersSeen;
   }
 
   /** Passes on every status from now on, one at a time. */
@@ -78,6 +84,7 @@ public final class Watch implements AutoCloseable {
 
   private synchronized void heard(NodeStatus status) {
     if (status.getTerm() > reign.term() && cluster.names().contains(status.getLeader())) {
+      leadersSeen += status.getLeader().equals(reign.leader()) ? 0 : 1;
       reign = reignOf(status.getTerm(), status.getLeader());
     }
     listeners.forEach(listener -> listener.accept(status));
