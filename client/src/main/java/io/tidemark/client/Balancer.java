@@ -3,7 +3,6 @@ package io.tidemark.client;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.wire.v1.Leadership;
 import java.util.ArrayList;
@@ -16,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the node for each operation. The client keeps to one, its <em>home</em>, so that its
- * calls share messages. That is a near follower if there is one, which spares the leader. A leader
- * with only one neighbour left shares its region's clients with that follower, by their loads.
+ * calls share messages. At first that is a near follower if there is one, which spares the leader.
+ * From there it moves to whichever node {@link AnswerTimes} finds quicker.
  */
-final class Balancer {
+final class Balancer implements AnswerTimes.Choice {
   /** Differences in distance below this are noise. */
-  private static final long NEAR_NANOS = MILLISECONDS.toNanos(4);
+  static final long NEAR_NANOS = MILLISECONDS.toNanos(4);
 
   private static final long SHUN_NANOS = SECONDS.toNanos(1);
 
@@ -40,28 +39,16 @@ final class Balancer {
   /** After an election, nodes get this long to work off what they held through it. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(3);
 
-  /** The mean time between looks at the load. Nodes measure it several times as often. */
-  private static final long REBALANCE_NANOS = SECONDS.toNanos(1);
-
-  /** A smaller difference in load, which runs from 0 to 100, is not worth a move. */
-  private static final int LOAD_SLACK = 10;
-
-  /** A wait that is this much longer than a neighbour's weighs as much as one point of load. */
-  private static final int MICROS_PER_LOAD = 150;
-
-  private static final int MOST_SLOWNESS = 30;
+  /** A client counts as having a backlog until its writes have found room for this long. */
+  private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(200);
 
   /** Fewer unanswered writes than this are no backlog, and are better off sharing messages. */
   private static final int SPREAD_WRITES = 32;
 
-  /** Below this a node has room enough, whatever its neighbours have. */
-  private static final int BUSY_LOAD = 20;
-
   /** Below this a node's lack of credit is not for lack of cores, so a farther one cannot help. */
   private static final int HIGH_LOAD = 40;
 
-  /** A leader that is busier than this needs its cores for what only it can do. */
-  private static final int LEADER_LOAD = 60;
+  final FeedSeats feedSeats;
 
   private final Nodes nodes;
   private final SecondOpinions secondOpinions;
@@ -69,12 +56,13 @@ final class Balancer {
   private final Alarm alarm;
   private final Lateness lateness;
   private final RandomGenerator random;
+  private final AnswerTimes times;
   private final Predicate<Link> inTouch = this::isInTouch;
   private final Predicate<Link> unshunned = this::isUnshunned;
   private final Predicate<Link> follower = this::isFollower;
   private final Predicate<Link> inRegion = this::isInRegion;
 
-  /** The nodes that are as good as each other but for their load. */
+  /** The nodes that are as good as each other but for their speed. */
   private final List<Link> best = new ArrayList<>();
 
   private @Nullable Link home;
@@ -90,10 +78,11 @@ final class Balancer {
   /** Whether all near nodes have a backlog, so that writes go where the fewest are waiting. */
   private boolean spreads;
 
-  private long rebalanceAtNanos;
-  private @Nullable Link asked;
-  private long askedAtNanos;
-  private long askFartherAtNanos;
+  /** The term in which the home was left for a quicker node that is not among the nearest. */
+  private long awayInTerm = -1;
+
+  private long creditLackedAtNanos = -BACKLOG_NANOS;
+  private long spareWantedAtNanos = -BACKLOG_NANOS;
 
   Balancer(
       Nodes nodes,
@@ -108,6 +97,8 @@ final class Balancer {
     this.alarm = alarm;
     this.lateness = lateness;
     this.random = random;
+    times = new AnswerTimes(nodes, alarm, lateness, random, this);
+    feedSeats = new FeedSeats(alarm, times);
   }
 
   /** Chooses the home anew. Call it whenever a link has changed, before asking for one. */
@@ -139,7 +130,14 @@ final class Balancer {
     boolean starting = alarm.now() < FIRST_DIAL_NANOS || !used;
     boolean joining = starting && (best.size() > choices || (home != null && !isFollower(home)));
     choices = best.size();
+    dropLaggards();
     addLeaderToLoneFollower();
+    if (awayInTerm == nodes.term() && home != null && isFit(home) && !best.contains(home)) {
+      joining = false;
+      collectPeersOf(home);
+    } else {
+      awayInTerm = -1;
+    }
     // If all are overdue then the cluster is slow, and moving would gain nothing. After an election
     // all are, and the first to answer again would get the whole region's clients.
     boolean wasBest = best.contains(home);
@@ -157,6 +155,29 @@ final class Balancer {
       home = best.get((drawn + (isCold ? 1 : 0)) % best.size());
       home = isFollower(home) ? home : best.get(0);
     }
+  }
+
+  /** The home stays a choice, as only a look tells whether it is better to leave it. */
+  private void dropLaggards() {
+    long leastNanos = best.stream().mapToLong(AnswerTimes::lagNanos).min().orElse(0);
+    narrow(best, link -> link.equals(home) || !lagsBehind(link, leastNanos));
+  }
+
+  private static boolean lagsBehind(Link link, long othersLagNanos) {
+    return AnswerTimes.lagNanos(link) > 2 * othersLagNanos + AnswerTimes.SURE_GAIN_NANOS / 2;
+  }
+
+  private void collectPeersOf(Link away) {
+    collectUsable(best);
+    narrow(
+        best,
+        link ->
+            link.equals(away)
+                || (isFit(link)
+                    && isFollower(link)
+                    && !times.isAvoided(link)
+                    && link.region().equals(away.region())));
+    dropLaggards();
   }
 
   /**
@@ -187,7 +208,8 @@ final class Balancer {
 
   /**
    * One follower cannot serve a region that was sized for two. So the leader, if it is that
-   * follower's only neighbour, keeps the clients that it had and is a choice for the others.
+   * follower's only neighbour, keeps the clients that it had and is a choice for the others while
+   * it has room.
    */
   private void addLeaderToLoneFollower() {
     Link lone = best.get(0);
@@ -199,56 +221,60 @@ final class Balancer {
         nodes.links().stream()
             .filter(link -> link.region().equals(lone.region()) && !link.equals(lone))
             .filter(link -> link.isConnected() && (link.equals(leader) || isInTouch(link)))
+            .filter(link -> link.equals(leader) || !lagsBehind(link, AnswerTimes.lagNanos(lone)))
             .toList();
     if (neighbours.equals(List.of(leader))
-        && leader.isUsable()
-        && isInTouch(leader)
-        && alarm.isDue(leader.refusesWritesUntilNanos)) {
+        && isFit(leader)
+        && (leader.equals(home) || AnswerTimes.hasRoomBesideLeading(leader))) {
       best.add(leader);
     }
   }
 
-  /**
-   * Now and then asks another near node for its load, if the home's is high. It then moves with a
-   * chance of half the relative difference. If all clients do, the loads meet, whereas moving for
-   * certain would send them all back and forth together.
-   */
-  void rebalance() {
-    Link current = home;
-    if (current == null) {
-      return;
+  /** Call it at each step. Says whether the home has moved, so that the choice must be renewed. */
+  boolean rebalance() {
+    if (home == null || !home.isUsable() || !heardEnough) {
+      return false;
     }
-    int load = current.leadership().getLoad();
-    if (asked != null && asked.leadershipAtNanos() > askedAtNanos) {
-      int gain = gain(current.leadership(), asked.leadership());
-      // A node that has served nobody may not have compiled that code yet.
-      boolean mayBeCold =
-          asked.leadership().getWaitMicros() == 0 && current.leadership().getWaitMicros() > 0;
-      if (best.contains(asked)
-          && !asked.exchange().heads.holdsRequests()
-          && gain > LOAD_SLACK
-          && random.nextDouble() * (mayBeCold ? 8 : 2) * load < gain) {
-        home = asked;
-      }
-      asked = null;
-    } else if (alarm.now() >= rebalanceAtNanos && load >= BUSY_LOAD && best.size() > 1) {
-      rebalanceAtNanos = alarm.now() + random.nextLong(2 * REBALANCE_NANOS);
-      asked = best.get((best.indexOf(current) + random.nextInt(1, best.size())) % best.size());
-      askedAtNanos = alarm.now();
-      asked.ping();
+    Link quicker = times.quickerThan(home);
+    if (quicker != null) {
+      awayInTerm = isAway() || !best.contains(quicker) ? nodes.term() : -1;
+      home = quicker;
+      lateHome = null;
+      used = true;
     }
+    feedSeats.follow(home);
+    return quicker != null;
   }
 
-  /**
-   * How much less busy another node is, in points of load. A slower node counts as busier, since
-   * its load does not show what its host withholds, or what its network costs.
-   */
-  private static int gain(Leadership from, Leadership to) {
-    boolean timed = from.getWaitMicros() > 0 && to.getWaitMicros() > 0;
-    int slowness = timed ? (from.getWaitMicros() - to.getWaitMicros()) / MICROS_PER_LOAD : 0;
-    return from.getLoad()
-        - to.getLoad()
-        + Ints.constrainToRange(slowness, -MOST_SLOWNESS, MOST_SLOWNESS);
+  @Override
+  public boolean isFit(Link link) {
+    return link.isUsable() && isInTouch(link) && alarm.isDue(link.refusesWritesUntilNanos);
+  }
+
+  @Override
+  public boolean isPeer(Link link) {
+    return best.contains(link);
+  }
+
+  @Override
+  public boolean hasPeers() {
+    return best.size() > 1;
+  }
+
+  @Override
+  public boolean isAway() {
+    return awayInTerm >= 0;
+  }
+
+  /** They are if the leader is new or silent, or if the queue at the home is this client's own. */
+  @Override
+  public boolean areWaitsMisleading() {
+    return spreads || alarm.now() - creditLackedAtNanos < BACKLOG_NANOS;
+  }
+
+  @Override
+  public boolean wantsSpare() {
+    return alarm.now() - spareWantedAtNanos < BACKLOG_NANOS;
   }
 
   /** The link for the next write, or null if it has to wait. */
@@ -258,11 +284,14 @@ final class Balancer {
     }
     used = true;
     Link link = spreads ? leastBurdened(home) : home;
+    if (!link.exchange().hasCredit()) {
+      creditLackedAtNanos = alarm.now();
+    }
     for (int i = 0; i < best.size() && !hasRoom(link); i++) {
       link = best.get(i);
     }
     if (!hasRoom(link)) {
-      return overflow(home.leadership().getLoad());
+      return home.leadership().getLoad() < HIGH_LOAD ? null : overflow();
     }
     return link.exchange().isReady() ? link : null;
   }
@@ -285,57 +314,21 @@ final class Balancer {
    */
   private boolean hasRoom(Link link) {
     return link.exchange().hasCredit()
-        && (link.leadership().getLoad() < Link.FULL_LOAD
-            || !link.exchange().hasQueue(lateness, alarm));
+        && (!link.isFull() || !link.exchange().hasQueue(lateness, alarm));
   }
 
-  /**
-   * A follower of the next nearest region that is less busy than the home, and has room. A detour
-   * costs a write less than a backlog does, as when one follower is left for a whole region. The
-   * leader serves so only if there is no such follower, and while it has cores to spare.
-   */
-  private @Nullable Link overflow(int homeLoad) {
-    if (homeLoad < HIGH_LOAD) {
-      return null;
-    }
-    boolean ask = alarm.now() >= askFartherAtNanos;
-    askFartherAtNanos = ask ? alarm.now() + REBALANCE_NANOS : askFartherAtNanos;
-    Link nearest = null;
-    Link leader = null;
-    long leastTripNanos = Long.MAX_VALUE;
-    for (Link link : nodes.links()) {
-      if (!link.isUsable() || best.contains(link)) {
-        continue;
-      }
-      if (ask) {
-        link.ping();
-      }
-      if (isFollower(link)) {
-        leastTripNanos = Math.min(leastTripNanos, link.roundTripNanos());
-      }
-      if (!isFollower(link)) {
-        leader = homeLoad >= Link.FULL_LOAD && takesMore(link, LEADER_LOAD) ? link : null;
-      } else if (takesMore(link, homeLoad - LOAD_SLACK)
-          && (nearest == null || link.roundTripNanos() < nearest.roundTripNanos())) {
-        nearest = link;
-      }
-    }
-    if (leastTripNanos == Long.MAX_VALUE) {
-      return leader;
-    }
-    return nearest != null && nearest.roundTripNanos() <= leastTripNanos + NEAR_NANOS
-        ? nearest
+  /** A detour costs a write less than a backlog does, which no one node could take. */
+  private @Nullable Link overflow() {
+    spareWantedAtNanos = alarm.now();
+    Link spare = times.spare();
+    return spare != null
+            && isFit(spare)
+            && !spare.isFull()
+            && hasRoom(spare)
+            && spare.exchange().hasRoomForDetour()
+            && spare.exchange().isReady()
+        ? spare
         : null;
-  }
-
-  private boolean takesMore(Link link, int belowLoad) {
-    return alarm.now() - link.leadershipAtNanos() < 2 * REBALANCE_NANOS
-        && link.leadership().getLoad() < belowLoad
-        && isInTouch(link)
-        && isUnshunned(link)
-        && hasRoom(link)
-        && link.exchange().hasRoomForDetour()
-        && link.exchange().isReady();
   }
 
   /** Whether a node would take a write but for its credit. */
@@ -374,6 +367,7 @@ final class Balancer {
     narrow(links, allowed);
     narrow(links, unshunned);
     narrow(links, inTouch);
+    narrow(links, link -> !lagsBehind(link, home == null ? 0 : AnswerTimes.lagNanos(home)));
     narrowByDistance(links, link -> link.shunnedUntilNanos);
     narrow(links, follower);
     return links.isEmpty() ? null : links.get(0);

@@ -137,6 +137,16 @@ final class Dispatcher {
     return scheduler.nodeNames();
   }
 
+  /** Only for the loop. */
+  FeedSeats feedSeats() {
+    return scheduler.feedSeats();
+  }
+
+  /** Has the client think again about its nodes, though it has nothing to send. */
+  void reconsider() {
+    scheduleDrain();
+  }
+
   KeptHeads heads() {
     return keeper.kept();
   }

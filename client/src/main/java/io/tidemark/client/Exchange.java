@@ -18,6 +18,9 @@ final class Exchange {
   /** A write that is this much slower than the quickest has queued. It is about a detour's cost. */
   private static final long QUEUE_NANOS = 50_000_000;
 
+  /** An answer that is older than this says nothing of the node any more. */
+  private static final long FRESH_NANOS = 1_000_000_000;
+
   private static final int LEAST_DETOUR_WRITES = 8;
 
   /** How much each answer widens a detour. So it grows by half in each round trip. */
@@ -36,6 +39,8 @@ final class Exchange {
   private long spent;
   private double detourWrites = LEAST_DETOUR_WRITES;
   private long writeAnsweredAtNanos;
+  private long lastWaitNanos;
+  private long waitBeforeLastNanos;
 
   Exchange(Environment.Connection connection, HeadKeeper keeper) {
     this.connection = connection;
@@ -111,7 +116,27 @@ final class Exchange {
     while (!writesSentAtNanos.isEmpty() && writesSentAtNanos.getFirst() <= sentAtNanos) {
       writesSentAtNanos.removeFirst();
     }
-    return writesSentAtNanos.size() < before;
+    if (writesSentAtNanos.size() == before) {
+      return false;
+    }
+    waitBeforeLastNanos = lastWaitNanos;
+    lastWaitNanos = nowNanos - sentAtNanos;
+    return true;
+  }
+
+  /** What both of the last two writes took at least, as one may be slow by itself. Else zero. */
+  long standingWaitNanos(long nowNanos) {
+    return isFresh(nowNanos) ? Math.min(lastWaitNanos, waitBeforeLastNanos) : 0;
+  }
+
+  /** What the last write took, or the next has taken by now if that is more. Else zero. */
+  long longestWaitNanos(long nowNanos) {
+    long nextNanos = writesSentAtNanos.isEmpty() ? 0 : nowNanos - writesSentAtNanos.getFirst();
+    return isFresh(nowNanos) && lastWaitNanos > 0 ? Math.max(lastWaitNanos, nextNanos) : 0;
+  }
+
+  private boolean isFresh(long nowNanos) {
+    return nowNanos - writeAnsweredAtNanos < FRESH_NANOS;
   }
 
   /**

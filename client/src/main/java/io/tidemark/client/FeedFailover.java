@@ -21,8 +21,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a stream of pages from node to node. If its node fails or goes quiet, it opens the stream
- * on another, at the position of the last page that it has handed on. Not thread-safe.
+ * Follows a stream of pages from node to node. If its node fails, goes quiet or is slow, it opens
+ * the stream on another, at the position of the last page that it has handed on. Not thread-safe.
  *
  * @param <P> a page
  * @param <C> a position
@@ -35,6 +35,14 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
   /** A node that cannot move the feed on says so sooner than this. */
   private static final long TRIAL_NANOS = Duration.ofSeconds(6).toNanos();
 
+  /** A feed stays on a node for this long, however slow that is. */
+  private static final long LEAST_STAY_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** And for this long if another has refused it, which is likely to be the one preferred. */
+  private static final long STAY_AFTER_REFUSAL_NANOS = Duration.ofSeconds(30).toNanos();
+
+  private static final long RECONSIDER_NANOS = Duration.ofSeconds(1).toNanos();
+
   private record Source(String node, Channel channel, FeedHeads heads, List<String> allNodes) {}
 
   private final Dispatcher dispatcher;
@@ -43,6 +51,11 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
   private C position;
   private @Nullable CompletableFuture<Source> source;
   private @Nullable FeedStream<P> stream;
+
+  /** Completes when the feed leaves its node, or should. */
+  private CompletableFuture<Void> seat = new CompletableFuture<>();
+
+  private long reconsideredAtNanos = System.nanoTime();
   private String node = "";
   private long openedAtNanos;
   private long retryAtNanos = System.nanoTime();
@@ -89,6 +102,7 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
     }
     stream = null;
     source = null;
+    seat.complete(null);
   }
 
   /** Moves on only if all pages can be decoded. Otherwise the next poll asks for them again. */
@@ -107,6 +121,13 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
   private List<P> read(long deadlineNanos) throws InterruptedException {
     if (dispatcher.isClosed()) {
       throw TidemarkException.unavailable("the client is closed");
+    }
+    if (System.nanoTime() - reconsideredAtNanos > RECONSIDER_NANOS) {
+      reconsideredAtNanos = System.nanoTime();
+      dispatcher.reconsider();
+    }
+    if (stream != null && seat.isDone()) {
+      close(); // Pages that it has gathered are fetched again, as the position has not passed them.
     }
     if (stream == null) {
       stream = open(deadlineNanos);
@@ -165,7 +186,9 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
     }
     node = found.node();
     openedAtNanos = System.nanoTime();
-    return opener.open(node, found.channel(), found.heads(), position);
+    FeedStream<P> opened = opener.open(node, found.channel(), found.heads(), position);
+    var unused = seat.thenRun(opened::giveUp);
+    return opened;
   }
 
   private @Nullable Source findSource(long deadlineNanos) throws InterruptedException {
@@ -175,6 +198,10 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
       if (retryAtNanos - System.nanoTime() > 0) {
         return null;
       }
+      seat.complete(null);
+      var taken = new CompletableFuture<Void>();
+      seat = taken;
+      long stayNanos = refusals.isEmpty() ? LEAST_STAY_NANOS : STAY_AFTER_REFUSAL_NANOS;
       source =
           dispatcher.submit(
               new Query<Source>(
@@ -182,6 +209,7 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
                   Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()),
                   (reply, link) -> {
                     link.exchange().heads.requirePassed();
+                    dispatcher.feedSeats().add(link, stayNanos, taken);
                     return new Source(
                         link.name(),
                         link.channel(),

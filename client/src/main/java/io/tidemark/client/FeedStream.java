@@ -36,6 +36,7 @@ final class FeedStream<P extends Message> extends ClientCall.Listener<P> {
   private List<P> gathered = new ArrayList<>();
   private long gatheredBytes;
   private @Nullable TidemarkException end;
+  private boolean isGivenUp;
 
   private FeedStream(
       String node,
@@ -79,7 +80,7 @@ final class FeedStream<P extends Message> extends ClientCall.Listener<P> {
    * @throws TidemarkException once the stream has ended or gone silent, and all of it is taken
    */
   synchronized List<P> take(long waitNanos) throws InterruptedException {
-    if (gathered.isEmpty() && end == null) {
+    if (gathered.isEmpty() && end == null && !isGivenUp) {
       TimeUnit.NANOSECONDS.timedWait(this, Math.min(waitNanos, SILENCE_NANOS / 4));
     }
     if (gathered.isEmpty()) {
@@ -99,6 +100,12 @@ final class FeedStream<P extends Message> extends ClientCall.Listener<P> {
     }
     gatheredBytes = 0;
     return pages;
+  }
+
+  /** Ends any wait for pages, as the reader is about to turn to another node. */
+  synchronized void giveUp() {
+    isGivenUp = true;
+    notifyAll();
   }
 
   void cancel() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Link implements Environment.Listener {
   /** What a node reports while writes stand in its queue. */
-  static final int FULL_LOAD = 100;
+  private static final int FULL_LOAD = 100;
 
   /** A node that has answered a ping, and nothing else, is left alone for this long. */
   private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(100);
@@ -135,6 +135,8 @@ final class Link implements Environment.Listener {
 
   private int pongs;
   private long roundTripNanos;
+  private long lastTripNanos;
+  private long answeredPingNanos = -1;
 
   Link(
       String name,
@@ -214,6 +216,20 @@ final class Link implements Environment.Listener {
   /** The shortest seen; zero until the first pong. */
   long roundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** That of the last ping, with whatever queues it met. */
+  long lastTripNanos() {
+    return lastTripNanos;
+  }
+
+  boolean hasAnsweredPingSince(long sentAtNanos) {
+    return answeredPingNanos >= sentAtNanos;
+  }
+
+  /** Whether it last said that writes stand in its own queue. */
+  boolean isFull() {
+    return leadership.getLoad() >= FULL_LOAD;
   }
 
   /** Why the last session ended, until a new one opens. */
@@ -477,6 +493,8 @@ final class Link implements Environment.Listener {
 
   private void pong(long pingNanos) {
     long sampleNanos = Math.max(1, alarm.now() - pingNanos);
+    lastTripNanos = sampleNanos;
+    answeredPingNanos = pingNanos;
     roundTripNanos = pongs == 0 ? sampleNanos : Math.min(roundTripNanos, sampleNanos);
     if (pongs < FIRST_PINGS && ++pongs < FIRST_PINGS) {
       ping();
@@ -493,8 +511,11 @@ final class Link implements Environment.Listener {
         lateness.leaderChanged(alarm.now());
       }
     }
+    if (news.getLagMicros() != leadership.getLagMicros()) {
+      owner.changed();
+    }
     leadership = news;
-    if (news.getLoad() >= FULL_LOAD) {
+    if (isFull()) {
       exchange().narrowDetour();
     }
     leadershipAtNanos = alarm.now();

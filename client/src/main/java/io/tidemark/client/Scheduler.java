@@ -83,6 +83,10 @@ final class Scheduler implements Link.Owner {
     return nodes.names();
   }
 
+  FeedSeats feedSeats() {
+    return balancer.feedSeats;
+  }
+
   /** Takes a new operation, which the next step sends. */
   void add(Operation<?> operation) {
     operation.number = ++submitted;
@@ -105,7 +109,9 @@ final class Scheduler implements Link.Owner {
     if (alarm.isDue(reviewAtNanos)) {
       reviewAtNanos = alarm.nextWantedBy(this::review);
     }
-    balancer.rebalance();
+    if (balancer.rebalance()) {
+      reviewAtNanos = alarm.nextWantedBy(this::review);
+    }
     endHopeless();
     retries.releaseDue(enqueue);
     sendOthers();

@@ -30,6 +30,7 @@ import io.tidemark.wire.v1.WriteReply;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -59,6 +60,8 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
 
   /** Serves the feed. A node that has one also answers the status question that comes before. */
   volatile Consumer<StreamObserver<FeedPage>> feed;
+
+  final BlockingQueue<FeedRequest> feedRequests = new LinkedBlockingQueue<>();
 
   private final String region;
   private final Server server;
@@ -100,6 +103,11 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
 
   void announce(long term, String leader) {
     push(ServerMessage.newBuilder().setLeadership(leadership(term, leader)));
+  }
+
+  void reportLag(Duration lag) {
+    int micros = (int) TimeUnit.MICROSECONDS.convert(lag);
+    push(ServerMessage.newBuilder().setLeadership(leadership(1, "n1").setLagMicros(micros)));
   }
 
   static TxReply status(String id, TxStatus status) {
@@ -157,6 +165,7 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
 
   @Override
   public void feed(FeedRequest request, StreamObserver<FeedPage> pages) {
+    feedRequests.add(request);
     feed.accept(pages);
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -16,7 +17,9 @@ import io.tidemark.wire.v1.FeedTransaction;
 import io.tidemark.wire.v1.Version;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A node that has just installed a checkpoint lacks a position that the others still have. */
@@ -37,6 +40,47 @@ class FeedTest extends ClientFixture {
       }
       assertThat(feed.position()).isEqualTo(LATER);
     }
+  }
+
+  @Test
+  void aFeedLeavesANodeThatLagsThoughItStillSendsPagesAndSkipsNothing()
+      throws InterruptedException {
+    TxId handedOn = new TxId(1, 7);
+    var slow = new CompletableFuture<StreamObserver<FeedPage>>();
+    n3.feed =
+        pages -> {
+          // With a handler, a page that follows the cancellation is dropped and does not throw.
+          ((ServerCallStreamObserver<FeedPage>) pages).setOnCancelHandler(() -> {});
+          pages.onNext(pageOf(handedOn));
+          slow.complete(pages);
+        };
+    List.of(n1, n2).forEach(node -> node.feed = pages -> pages.onNext(pageOf(LATER)));
+    connect(allNodes());
+
+    try (Feed feed = client.feed(START, List.of())) {
+      assertThat(feed.pollTransactions(Duration.ofMinutes(1))).hasSize(1);
+      assertThat(feed.position()).isEqualTo(handedOn);
+      n3.reportLag(Duration.ofSeconds(20));
+
+      while (feed.pollTransactions(Duration.ofMillis(100)).isEmpty()) {
+        slow.join().onNext(FeedPage.newBuilder().setThrough(Wire.version(handedOn)).build());
+      }
+      assertThat(feed.position()).isEqualTo(LATER);
+    }
+    assertThat(
+            Stream.of(n1, n2)
+                .flatMap(node -> node.feedRequests.stream())
+                .toList()
+                .getFirst()
+                .getAfter())
+        .isEqualTo(Wire.version(handedOn));
+  }
+
+  private static FeedPage pageOf(TxId id) {
+    return FeedPage.newBuilder()
+        .addTransactions(FeedTransaction.newBuilder().setTxid(Wire.version(id)))
+        .setThrough(Wire.version(id))
+        .build();
   }
 
   @Test

@@ -165,6 +165,9 @@ final class ModelCluster implements Environment {
     /** How long a reply takes to arrive, in parts 10 ms apart. */
     long trickleMillis;
 
+    /** Whether it reports the wait of its last write, as a real node does its mean. */
+    boolean timesWrites;
+
     boolean balanced;
     boolean showsHeads = true;
     boolean votes = true;
@@ -184,6 +187,7 @@ final class ModelCluster implements Environment {
     private final Queue<Runnable> held = new ArrayDeque<>();
     private Leadership leadership = Leadership.newBuilder().setTerm(1).setLeader("n1").build();
     private long freeAtNanos;
+    private long writesTimed;
     private boolean frozen;
     private boolean stalled;
     private boolean dead;
@@ -247,6 +251,20 @@ final class ModelCluster implements Environment {
 
     void reportWait(int micros) {
       leadership = leadership.toBuilder().setWaitMicros(micros).build();
+    }
+
+    /** It goes out to every session at once. */
+    void reportLag(int millis) {
+      leadership = leadership.toBuilder().setLagMicros(1000 * millis).build();
+      sessions.forEach(each -> each.push(ServerMessage.newBuilder()));
+    }
+
+    private void timeWrite(long waitNanos) {
+      long number = ++writesTimed;
+      reportWait((int) (waitNanos / 1000));
+      after(
+          MILLISECONDS.toNanos(500),
+          () -> reportWait(number == writesTimed ? 0 : leadership.getWaitMicros()));
     }
 
     private void unlessStalled(Runnable task) {
@@ -360,6 +378,9 @@ final class ModelCluster implements Environment {
       Runnable answer =
           () -> {
             answeredBytes += request.hasWrite() ? Wire.writeCost(request) : 0;
+            if (node.timesWrites && request.hasWrite()) {
+              node.timeWrite(waitNanos);
+            }
             push(last);
           };
       after(waitNanos + MILLISECONDS.toNanos(node.trickleMillis), () -> node.unlessStalled(answer));

@@ -184,18 +184,20 @@ class SchedulingTest {
   }
 
   @Test
-  void aBacklogOverflowsToAFartherFollowerOnlyIfThatIsLessBusy() {
+  void aBacklogOverflowsToAFartherFollowerOnlyIfThatIsLessDelayed() {
     for (Node node : near) {
       node.serviceNanos = MILLISECONDS.toNanos(1);
       node.windowBytes = 100_000;
       node.reportLoad(60);
     }
-    far.reportLoad(55);
+    near.forEach(node -> node.timesWrites = true);
+    far.reportWait(400_000);
+    leader.reportLoad(80);
     warmUp(cluster.client());
     var _ = offer(4, 500);
     assertThat(far.requests).isEmpty();
 
-    far.reportLoad(20);
+    far.reportWait(20_000);
     var outcomes = offer(4, 1500);
     cluster.run(300);
 
@@ -239,7 +241,7 @@ class SchedulingTest {
 
   @Test
   void theLeaderTakesWhatNoFollowerCanWhileItHasCoresToSpare() {
-    leader.reportLoad(70);
+    leader.reportLoad(80);
     warmUp(cluster.client());
     Stream.of(spare, far).forEach(Node::kill);
     home.serviceNanos = MILLISECONDS.toNanos(1);
@@ -412,49 +414,6 @@ class SchedulingTest {
   }
 
   @Test
-  void clientsMoveUntilTheNearNodesAreEquallyLoaded() {
-    var clients = Stream.generate(() -> cluster.client().build()).limit(100).toList();
-    Node burdened = near.getFirst();
-    cluster.run(200);
-
-    for (int round = 0; round < 80; round++) {
-      near.forEach(node -> node.requests.clear());
-      clients.forEach(each -> each.writeAsync(put()).isDone());
-      cluster.run(250);
-      burdened.reportLoad(60 + burdened.requests.size());
-      near.getLast().reportLoad(near.getLast().requests.size());
-      if (round >= 60) {
-        // They begin at about 50, and 20 would be equal.
-        assertThat(burdened.requests.size()).isBetween(10, 30);
-      }
-    }
-  }
-
-  @Test
-  void clientsLeaveANodeThatIsSlowerThoughItIsNoBusier() {
-    var clients = hundredClients();
-    near.forEach(node -> node.reportLoad(40));
-    near.getFirst().reportWait(32_000);
-    near.getLast().reportWait(27_000);
-
-    writeInRounds(clients, 60, 250);
-
-    assertThat(near.getFirst().requests).hasSizeLessThan(10);
-  }
-
-  @Test
-  void clientsComeGraduallyToANodeThatHasServedNobody() {
-    var clients = hundredClients();
-    int before = near.getFirst().requests.size();
-    near.getFirst().reportLoad(60);
-    near.getFirst().reportWait(30_000);
-
-    writeInRounds(clients, 8, 250);
-
-    assertThat(near.getFirst().requests.size()).isBetween(before / 2, before - 1);
-  }
-
-  @Test
   void aBacklogOverflowsNoFartherThanTheNextRegion() {
     Node farthest = cluster.add("n5", "south", 32);
     for (Node node : near) {
@@ -462,7 +421,6 @@ class SchedulingTest {
       node.windowBytes = 100_000;
       node.reportLoad(60);
     }
-    far.reportLoad(55);
     warmUp(cluster.client());
 
     var _ = offer(4, 1500);
@@ -670,23 +628,6 @@ class SchedulingTest {
     var _ = offer(1, 10);
     cluster.run(30);
     assertThat(spare.requests).noneMatch(request -> request.hasWrite());
-  }
-
-  @Test
-  void aLoneFollowerAndItsLeaderShareTheirRegionsClientsByLoad() {
-    Node leading = near.getFirst();
-    Node lone = near.getLast();
-    elect(leading);
-    var clients = hundredClients();
-    assertThat(leading.requests).as("an idle follower needs no help").isEmpty();
-
-    for (int round = 0; round < 60; round++) {
-      leading.reportLoad(30 + leading.requests.size());
-      lone.reportLoad(Math.min(99, lone.requests.size()));
-      writeInRounds(clients, 1, 250);
-    }
-
-    assertThat(leading.requests.size()).as("35 would be equal").isBetween(25, 45);
   }
 
   @Test

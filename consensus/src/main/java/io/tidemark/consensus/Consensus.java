@@ -249,6 +249,11 @@ public final class Consensus {
     return health.isStarved(clock.getAsLong());
   }
 
+  /** About what repeated pauses of the process add to each of its answers. */
+  public long recentPauseNanos() {
+    return health.pauseDelayNanos();
+  }
+
   /** Says whether commits pile up before the host's storage engine, which makes a leader slow. */
   public void setEngineBehind(boolean behind) {
     health.setEngineBehind(behind);

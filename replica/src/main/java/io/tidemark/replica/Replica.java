@@ -173,7 +173,12 @@ public final class Replica {
     replicaStatus = now;
 
     long nowNanos = clock.getAsLong();
-    lag.update(now, consensus.announcedSeqno(), applier.lacksRoom(), nowNanos);
+    lag.update(
+        now,
+        consensus.announcedSeqno(),
+        applier.lacksRoom(),
+        consensus.recentPauseNanos(),
+        nowNanos);
     readIndexServer.answer(now, nowNanos);
     readIndexes.ask(now.leader(), nowNanos);
     outbox.forEach(Runnable::run);
@@ -381,6 +386,11 @@ public final class Replica {
     @Override
     public Instant date() {
       return environment.wallClock().instant();
+    }
+
+    @Override
+    public long pausedNanos() {
+      return environment.pausedNanos();
     }
 
     @Override

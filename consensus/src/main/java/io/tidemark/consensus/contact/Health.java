@@ -8,11 +8,18 @@ public final class Health {
   /** One of the answers of {@link #slowPart}. */
   public static final String ENGINE = "storage engine";
 
+  /** Another. */
+  public static final String PROCESSOR = "processor";
+
   /** A leader that has been slow for this share of the last seconds should hand over. */
   private static final double MOSTLY = 0.6;
 
+  /** A smaller share is an engine's ordinary batching. */
+  private static final double A_WHILE = 0.1;
+
   private final Timing timing;
   private final Starvation starvation;
+  private final Pauses pauses;
   private final LagTimer disk;
   private final LagTimer store;
 
@@ -23,12 +30,15 @@ public final class Health {
   private boolean stopping;
   private boolean engineBehind;
   private volatile boolean proposalsQueue;
+  private long updatedAt;
+  private long engineBehindAt = Timing.NEVER;
   private double slowShare;
   private String slowPart = "";
 
   public Health(Timing timing) {
     this.timing = timing;
     starvation = new Starvation(timing);
+    pauses = new Pauses(timing);
     disk = new LagTimer(timing.heartbeat());
     store = new LagTimer(timing.heartbeat());
   }
@@ -38,7 +48,10 @@ public final class Health {
     storeStuck = stuck;
   }
 
-  public void update(long durable, long last, long now) {
+  public void update(long durable, long last, long pausedNanos, long now) {
+    updatedAt = now;
+    pauses.update(pausedNanos, now);
+    engineBehindAt = engineBehind && slowShare > A_WHILE ? now : engineBehindAt;
     disk.update(durable, last, now);
     store.update(applied, last, now);
     stalled = storeStuck || disk.behindFor(now) > timing.diskStall();
@@ -49,8 +62,8 @@ public final class Health {
   /** One long pause counts for no more than a lease, so only what lasts adds up. */
   private void measureSlowness(long sinceLastStep, long now) {
     String part =
-        sinceLastStep > timing.slow()
-            ? "processor"
+        pauses.hinder(now)
+            ? PROCESSOR
             : disk.behindFor(now) > timing.slow() ? "disk" : engineBehind ? ENGINE : null;
     double weight = (double) Math.min(sinceLastStep, timing.lease()) / timing.settle();
     slowShare += weight * ((part == null ? 0 : 1) - slowShare);
@@ -73,12 +86,27 @@ public final class Health {
 
   /** What has slowed this member for most of the last seconds, such as "disk", or else null. */
   public @Nullable String slowPart() {
-    return slowShare > MOSTLY ? slowPart : null;
+    return lacksProcessor() ? PROCESSOR : slowShare > MOSTLY ? slowPart : null;
   }
 
-  /** Whether it is slow too often to be a cure for a slow leader. */
+  /** Whether it is kept from running for so much of the time that every moment counts. */
+  public boolean lacksProcessor() {
+    return pauses.starve(updatedAt);
+  }
+
+  /** About what repeated pauses of the process add to each of its answers. */
+  public long pauseDelayNanos() {
+    return pauses.delayNanos(updatedAt);
+  }
+
+  /**
+   * Whether it is slow too often to be a cure for a slow leader. Under an import the engines fall
+   * behind by turns, so that is remembered for long.
+   */
   public boolean isOftenSlow() {
-    return slowShare > MOSTLY / 2;
+    return slowShare > MOSTLY / 2
+        || pauses.hinder(updatedAt)
+        || updatedAt - engineBehindAt < timing.probation();
   }
 
   public boolean isStarved(long now) {
@@ -115,7 +143,7 @@ public final class Health {
 
   /** Whether clients would have to wait if this member were elected now. */
   boolean unfitToLead() {
-    return stalled || storeLag > timing.lease();
+    return stalled || storeLag > timing.lease() || lacksProcessor();
   }
 
   /** Whether a leader should give way: it can run nothing until it has applied its whole log. */

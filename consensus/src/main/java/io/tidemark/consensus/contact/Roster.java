@@ -41,6 +41,8 @@ public final class Roster {
   private long asideUntil = NEVER;
   private long withdrawnUntil = NEVER;
   private int withdrawals;
+  private long keptDistance;
+  private long keptUntil = NEVER;
 
   public Roster(
       ConsensusSettings settings,
@@ -133,7 +135,9 @@ public final class Roster {
         state.confirmed(),
         state.diskState(),
         health.stalled(),
-        now < withdrawnUntil || health.unfitToLead() ? Contact.FAR : distance(now),
+        now < withdrawnUntil || health.unfitToLead()
+            ? Contact.FAR
+            : Math.max(distance(now), now < keptUntil ? keptDistance : 0),
         log.latestMemberships(),
         log.members().formerMembers(),
         host.knownMachines().stream().filter(node -> !log.members().knows(node)).sorted().toList(),
@@ -202,6 +206,18 @@ public final class Roster {
     if (now >= withdrawnUntil) {
       withdrawnUntil = now + (timing.withdrawal() << withdrawals);
       withdrawals = Math.min(withdrawals + 1, MOST_WITHDRAWAL_DOUBLINGS);
+    }
+  }
+
+  /**
+   * Reports no less than the present distance for a while, as the lead leaves because of it. Round
+   * trips that were measured under load shrink again, and would draw it back. A distance that is
+   * due to an outage is not kept.
+   */
+  public void keepDistance(long now) {
+    if (otherVoters().stream().allMatch(contact -> contact.reachable(now))) {
+      keptDistance = distance(now);
+      keptUntil = now + timing.withdrawal();
     }
   }
 

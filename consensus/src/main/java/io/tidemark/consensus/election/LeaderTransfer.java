@@ -36,6 +36,7 @@ public final class LeaderTransfer {
   private enum Cause {
     OPERATOR,
     SLOW,
+    DISTANCE,
     OTHER
   }
 
@@ -72,6 +73,9 @@ public final class LeaderTransfer {
   /** A new leader has a backlog and cold code, and may only have inherited too high a load. */
   private long excusedUntil;
 
+  /** Neither of those keeps its process from running, so that is excused more briefly. */
+  private long pausesExcusedUntil;
+
   public LeaderTransfer(
       ConsensusSettings settings,
       HardState state,
@@ -100,6 +104,7 @@ public final class LeaderTransfer {
     reviewedAt = now;
     linkKeptUpAt = now;
     excusedUntil = now + timing.commitStall();
+    pausesExcusedUntil = now + timing.settle();
   }
 
   /** What makes this leader slow, such as "link" or "disk", or else null. */
@@ -163,7 +168,10 @@ public final class LeaderTransfer {
   public @Nullable Progress advance(long commitLagNanos, long now) {
     commitLag = commitLagNanos;
     collapse.update(now);
-    long reviewPeriod = collapse.isCertain() ? timing.heartbeat() : timing.hello();
+    long reviewPeriod =
+        health.lacksProcessor()
+            ? timing.waking()
+            : collapse.isCertain() ? timing.heartbeat() : timing.hello();
     if (attempt == null && now - reviewedAt >= reviewPeriod) {
       reviewedAt = now;
       review(now);
@@ -189,6 +197,7 @@ public final class LeaderTransfer {
       attempt = null;
       stayUntil = Math.max(stayUntil, now + timing.probation());
       excusedUntil = now + timing.settle();
+      pausesExcusedUntil = excusedUntil;
       reviewedAt = now;
     }
     return null;
@@ -219,7 +228,13 @@ public final class LeaderTransfer {
   }
 
   private boolean beginIfSlow(long now) {
-    if (slowPart == null || now < excusedUntil) {
+    boolean isPaused = Health.PROCESSOR.equals(slowPart);
+    if (slowPart == null || now < (isPaused ? pausesExcusedUntil : excusedUntil)) {
+      return false;
+    }
+    // A member is slow only beside quicker ones. If most are short of time, so would the next be.
+    if (isPaused
+        && 2 * followers.all().stream().filter(Progress::isSlow).count() > followers.all().size()) {
       return false;
     }
     // Every engine takes the same writes. If two fall behind, the cause is the load, and a follower
@@ -271,13 +286,11 @@ public final class LeaderTransfer {
     } else if (best == null || now < stayUntil || hasRequest(now) || !isBetterPlaced(best, now)) {
       wellPlacedAt = now;
     } else if (now - wellPlacedAt >= timing.settle()) {
-      begin(
-          best,
-          Cause.OTHER,
-          rankOf(best, now) < ownRank()
-              ? "the operator prefers it"
-              : "that is nearer to a majority",
-          now);
+      if (rankOf(best, now) < ownRank()) {
+        begin(best, Cause.OTHER, "the operator prefers it", now);
+      } else {
+        begin(best, Cause.DISTANCE, "that is nearer to a majority", now);
+      }
     }
   }
 
@@ -321,8 +334,11 @@ public final class LeaderTransfer {
     host.note("hands over to " + successor.name() + ": " + reason);
     if (cause == Cause.SLOW) {
       roster.withdraw(now); // Already now, so that the successor never takes it for a relay.
+    } else if (cause == Cause.DISTANCE) {
+      roster.keepDistance(now);
     }
-    boolean drains = cause != Cause.OTHER && commitLag > timing.lease() / 2;
+    boolean drains =
+        (cause == Cause.OPERATOR || cause == Cause.SLOW) && commitLag > timing.lease() / 2;
     attempt =
         new Attempt(
             successor, cause, reason, now + (drains ? timing.commitLag() : timing.patience()));

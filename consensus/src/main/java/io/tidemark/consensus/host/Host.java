@@ -64,6 +64,14 @@ public interface Host {
    */
   long pulses();
 
+  /**
+   * For how long in all this process has been kept from running, in pauses of more than {@link
+   * Timing#leastPause}. Time that it spent on its own work does not count.
+   */
+  default long pausedNanos() {
+    return 0;
+  }
+
   /** The machines that the configuration lists, and those that were turned away as it did not. */
   default Set<NodeId> knownMachines() {
     return Set.of();

@@ -55,6 +55,11 @@ public record Timing(long lease) {
     return lease * 3 / 20;
   }
 
+  /** A shorter wait for a processor is the ordinary scheduling of a busy machine: 4 ms. */
+  public long leastPause() {
+    return lease / 100;
+  }
+
   /** A member whose disk is this far behind, or whose steps are this far apart, is slow: 60 ms. */
   public long slow() {
     return lease * 3 / 20;

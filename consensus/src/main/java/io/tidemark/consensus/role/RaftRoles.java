@@ -158,7 +158,7 @@ public final class RaftRoles implements Transitions {
     state.observeClients(now);
     floors.advance(now);
     obeyFloors();
-    health.update(state.durable().seqno(), log.last().seqno(), now);
+    health.update(state.durable().seqno(), log.last().seqno(), host.pausedNanos(), now);
     roster.advance(now);
     ballots.advance(now);
     if (election != null && election.term() == state.term() && election.hasWon()) {

@@ -94,6 +94,8 @@ public interface Environment {
 
   long pulses();
 
+  long pausedNanos();
+
   /** The date for the next entry, given the latest so far or zero. See {@code LedgerClock}. */
   long dateAfter(long latestMillis);
 

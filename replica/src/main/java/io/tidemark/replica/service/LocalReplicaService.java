@@ -75,6 +75,11 @@ public final class LocalReplicaService implements ReplicaService {
   }
 
   @Override
+  public long lagNanos() {
+    return replica.lag().nanos(clock.getAsLong());
+  }
+
+  @Override
   public void requireKeepingUp() {
     if (replica.lag().hasLasted()) {
       proposer.gates().addRefusal(Gate.BEHIND);

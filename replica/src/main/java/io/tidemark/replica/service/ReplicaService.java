@@ -33,6 +33,9 @@ public interface ReplicaService {
   /** Whether this node is in touch with a majority now. */
   boolean hasLease();
 
+  /** How late this node shows what is Committed. */
+  long lagNanos();
+
   /**
    * Refuses, with {@code UNAVAILABLE}, on a follower that is far behind its leader. A request that
    * has to wait for this node to catch up is better sent elsewhere.

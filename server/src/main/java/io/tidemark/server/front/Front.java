@@ -7,6 +7,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.replica.flow.AnswerGauge;
 import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.config.NodeConfig;
@@ -156,6 +157,7 @@ public final class Front implements AutoCloseable {
       front.every(Duration.ofMillis(250), revoker::refresh);
       front.feedTicker.start();
       front.every(Duration.ofMillis(250), front.sessions::refresh);
+      front.every(AnswerGauge.PERIOD, front.sessions::timeAnswers);
       front.every(Duration.ofSeconds(1), front.statuses::sampleDisk);
       front.every(EventReaders.SAMPLE_PERIOD, front.statuses::sampleCommits);
       front.every(PendingAge.PERIOD, front.statuses::samplePending);

@@ -3,8 +3,10 @@ package io.tidemark.server.node;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.host.LeadPreference;
+import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.consensus.message.Route;
 import io.tidemark.log.DamagedLogException;
@@ -80,6 +82,8 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final ExecutorService reruns;
   private final ExecutorService readAheads;
   private final KernelPulse pulse = new KernelPulse();
+  private final PauseWatch pauses =
+      new PauseWatch(new Timing(ConsensusSettings.chosenLease().toNanos()).leastPause());
 
   NodeEnvironment(
       String self,
@@ -203,6 +207,11 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
+  public long pausedNanos() {
+    return pauses.nanos();
+  }
+
+  @Override
   public long pulses() {
     return pulse.count();
   }
@@ -302,6 +311,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     readAheads.shutdown();
     logReads.close();
     pulse.close();
+    pauses.close();
   }
 
   private void receive(Message message) {

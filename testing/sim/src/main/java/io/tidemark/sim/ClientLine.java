@@ -109,12 +109,19 @@ final class ClientLine implements Environment.Connection {
               Leadership.newBuilder()
                   .setTerm(to.replicaStatus().term())
                   .setLeader(Objects.requireNonNullElse(leader, ""))
+                  .setLagMicros(lagMicros(to))
                   .build();
           if (!closed && !now.equals(announced)) {
             announced = now;
             push(ServerMessage.newBuilder().setLeadership(now));
           }
         });
+  }
+
+  /** In powers of two, so that it is told as seldom as a real node's. */
+  private static int lagMicros(Node node) {
+    long steps = Math.min(node.service().lagNanos() / (20 * World.MS), 1024);
+    return (int) Long.highestOneBit(steps) * 20_000;
   }
 
   private void endIfDead() {

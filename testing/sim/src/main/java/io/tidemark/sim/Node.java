@@ -66,6 +66,8 @@ final class Node implements Core {
 
   private boolean alive = true;
   private boolean paused;
+  private long pausedAt;
+  private long pausedNanos;
   private boolean stepping;
   private boolean midStep;
   private @Nullable Runnable interruption;
@@ -175,6 +177,7 @@ final class Node implements Core {
 
   /** Freezes every thread. The machine's clock goes on. */
   void pause() {
+    pausedAt = paused ? pausedAt : world.now();
     paused = true;
   }
 
@@ -217,6 +220,7 @@ final class Node implements Core {
     if (midStep) {
       return;
     }
+    pausedNanos += paused ? world.now() - pausedAt : 0;
     paused = false;
     List<Runnable> woken = List.copyOf(frozen);
     frozen.clear();
@@ -412,6 +416,11 @@ final class Node implements Core {
     @Override
     public InstantSource wallClock() {
       return machine::wallClock;
+    }
+
+    @Override
+    public long pausedNanos() {
+      return pausedNanos;
     }
 
     @Override

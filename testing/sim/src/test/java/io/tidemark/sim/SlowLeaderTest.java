@@ -132,6 +132,60 @@ class SlowLeaderTest {
     assertThat(timeToHandOver(5, SlowLeaderTest::starve)).isLessThan(ofSeconds(5));
   }
 
+  /** As under a quota: it runs for 10 ms in every 30, so that no step is ever very late. */
+  private static void ration(Scenario s, Machine machine) {
+    machine.running().pause();
+    s.world.after(20 * World.MS, machine.running()::resume);
+    s.world.after(30 * World.MS, () -> ration(s, machine));
+  }
+
+  @Test
+  void aLeaderThatIsPausedOftenButBrieflyHandsOverOnceWithinASecond() {
+    assertThat(timeToHandOver(7, SlowLeaderTest::ration)).isLessThan(ofSeconds(1));
+  }
+
+  @Test
+  void aLeaderStaysAfterOneLongPause() {
+    Scenario s = settled(5);
+    long term = s.term();
+    Node leader = s.leader().running();
+    leader.pause();
+    s.world.after(200 * World.MS, leader::resume);
+
+    s.run(ofSeconds(5));
+
+    assertThat(s.term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderStaysIfMostOfItsFollowersAreAsShortOfTime() {
+    Scenario s = settled(5);
+    long term = s.term();
+    Machine spared = s.allBut(s.leader()).getLast();
+    s.allBut(spared).forEach(machine -> ration(s, machine));
+
+    s.run(ofSeconds(10));
+
+    assertThat(s.term()).isEqualTo(term);
+  }
+
+  @Test
+  void aFollowerThatIsShortOfTimeTellsItsClientsAndIsPassedOverInAnElection() {
+    Scenario s = settled(7);
+    Machine old = s.leader();
+    for (Machine rationed : s.region("east").stream().filter(m -> !m.equals(old)).toList()) {
+      assertThat(rationed.running().service().lagNanos()).isLessThan(20 * World.MS);
+      ration(s, rationed);
+      s.run(ofSeconds(1));
+      assertThat(rationed.running().service().lagNanos()).isGreaterThan(50 * World.MS);
+    }
+
+    old.kill();
+    s.await("another leader", () -> s.allBut(old).stream().anyMatch(Scenario::inOffice));
+
+    assertThat(s.leader()).isNotIn(s.region("east"));
+  }
+
   @Test
   void aLeaderStaysAndNamesItsDiskIfEveryDiskIsSlow() {
     Scenario s = settled(3);

@@ -8,6 +8,7 @@ import io.tidemark.consensus.Overview;
 import io.tidemark.log.Ancestry;
 import io.tidemark.replica.answer.Rehearsals;
 import io.tidemark.replica.answer.Revocations;
+import io.tidemark.replica.flow.AnswerGauge;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.replica.status.ReplicaStatus;
@@ -43,7 +44,7 @@ public final class Sessions {
   private final Revocations revocations;
   private final Set<Session> open = ConcurrentHashMap.newKeySet();
   private final LoadGauge load = new LoadGauge(Runtime.getRuntime().availableProcessors());
-  private final WaitGauge wait = new WaitGauge();
+  private final AnswerGauge answers = new AnswerGauge();
   private volatile Set<String> nonVoters = Set.of();
   private CompletableFuture<Void> lookAtVoters = CompletableFuture.completedFuture(null);
   private List<Replica> members;
@@ -92,7 +93,6 @@ public final class Sessions {
    */
   public void refresh() {
     load.sample(ProcessUsage.cpuNanos(), replica.writeFlow().sequencerPercent(), System.nanoTime());
-    wait.sample(replica.writeFlow().commitWaits());
     open.forEach(Session::endIfShutOut);
     if (lookAtVoters.isDone()) {
       lookAtVoters = replica.report().thenAccept(this::noteNonVoters);
@@ -113,13 +113,22 @@ public final class Sessions {
     }
   }
 
+  /** Times this node's answers. Call it every {@link AnswerGauge#PERIOD}, from one thread. */
+  public void timeAnswers() {
+    if (answers.sample(replica.writeFlow().commitWaits(), replica.lagNanos())) {
+      announceLeadership();
+    }
+  }
+
   GateCounts gates() {
     return replica.writeFlow().gates();
   }
 
-  /** Whether the load and the wait are still as a session has been told. */
+  /** Whether the load, the wait and the lag are still as a session has been told. */
   boolean isAsBusyAs(Leadership told) {
-    return told.getLoad() == load() && told.getWaitMicros() == wait.micros();
+    return told.getLoad() == load()
+        && told.getWaitMicros() == answers.waitMicros()
+        && told.getLagMicros() == answers.lagMicros();
   }
 
   private int load() {
@@ -170,7 +179,11 @@ public final class Sessions {
   void describeLeadership(ServerMessage.Builder message) {
     message
         .setCommitted(Wire.version(replica.replicaStatus().committed()))
-        .setLeadership(leadership().toBuilder().setLoad(load()).setWaitMicros(wait.micros()));
+        .setLeadership(
+            leadership().toBuilder()
+                .setLoad(load())
+                .setWaitMicros(answers.waitMicros())
+                .setLagMicros(answers.lagMicros()));
   }
 
   private List<Replica> members() {

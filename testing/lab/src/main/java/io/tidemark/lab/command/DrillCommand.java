@@ -78,7 +78,8 @@ public final class DrillCommand implements Verb, Callable<Integer> {
 
   @Option(
       names = "--cores",
-      description = "Give each node so many cores of its own, and the load the rest. Default: share.")
+      description =
+          "Give each node so many cores of its own, and the load the rest. Default: share.")
   int cores;
 
   @Option(
@@ -133,7 +134,8 @@ public final class DrillCommand implements Verb, Callable<Integer> {
     }
     if (install != null || cores != 0) {
       throw new IllegalArgumentException(
-          (install != null ? "--install" : "--cores") + " is for a local cluster, not for --cluster");
+          (install != null ? "--install" : "--cores")
+              + " is for a local cluster, not for --cluster");
     }
     if (name.equals(OBSERVE)) {
       return Drill.observe(cluster, settings(Drill.CHAOS));

@@ -42,7 +42,10 @@ final class Grey {
     trial.measure(
         timeline -> {
           Double recovery = timeline.secondsUntilUsual(mended).map(Figures::rounded).orElse(null);
-          trial.listFault(fault.toString(), start, mended).put("recovery_s", recovery).put("leader_changes", leaderChanges);
+          trial
+              .listFault(fault.toString(), start, mended)
+              .put("recovery_s", recovery)
+              .put("leader_changes", leaderChanges);
           ObjectNode figures = trial.figures().putObject(fault.toString());
           figures
               .put("commit_gap_ms", timeline.longestGap(start, end).millis())

@@ -12,7 +12,8 @@ import java.util.function.Consumer;
  * @param rate the background load, in writes a second
  * @param warmUp for how long the load rises before the first fault
  * @param length about how long the faults go on
- * @param coresEach how many cores each node of a local cluster has to itself; zero to share them all
+ * @param coresEach how many cores each node of a local cluster has to itself; zero to share them
+ *     all
  * @param depth how many versions the rollback drill undoes, at least
  * @param asksForPending whether every transfer of the load takes its Pending ID first
  * @param full whether every bank follows its events, and a local cluster has an archive

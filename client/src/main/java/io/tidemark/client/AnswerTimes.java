@@ -1,0 +1,335 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one measure by which a client compares nodes: how long each would take to commit a write and
+ * then show it. That is a ping's trip, the node's own mean wait for a commit, the lag of its state,
+ * and the way there and back once more. It does not matter why a node is slow.
+ *
+ * <p>The client takes a <em>look</em> about once a second, and whenever the delay at its home has
+ * doubled: it pings the nodes that could be quicker. It moves with a chance that grows with the
+ * gain. So all clients leave a sick node at once, small differences even out without a stampede,
+ * and equally busy nodes keep their clients. See {@code journal/going-round-slow-nodes.md}.
+ */
+final class AnswerTimes {
+  /** A gain of this much is sure to move a client, if the other node is prompt. */
+  static final long SURE_GAIN_NANOS = MILLISECONDS.toNanos(50);
+
+  /** A smaller delay or gain is noise. */
+  private static final long NOISE_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A delay of this much does not wait for the next regular look. */
+  private static final long URGENT_NANOS = MILLISECONDS.toNanos(15);
+
+  /** Nearness alone counts for no more than this, so that clients come back a few at a time. */
+  private static final long MOST_PULL_NANOS = MILLISECONDS.toNanos(15);
+
+  /** The leader's time is everybody's, so it must be this much quicker than a follower. */
+  private static final long LEADER_HANDICAP_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A leader that is busier than this needs its cores for what only it can do. */
+  private static final int LEADER_LOAD = 75;
+
+  /** Its clients then drift away, even to the next region. */
+  private static final long BUSY_LEADER_HANDICAP_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long MEAN_LOOK_GAP_NANOS = SECONDS.toNanos(1);
+  private static final long LEAST_LOOK_GAP_NANOS = MILLISECONDS.toNanos(40);
+
+  /** How much longer than its distance explains a pong is waited for. */
+  private static final long PONG_PATIENCE_NANOS = MILLISECONDS.toNanos(60);
+
+  /** A node that was left in haste is avoided for this long, and twice as long at each relapse. */
+  private static final long FIRST_AVOIDANCE_NANOS = SECONDS.toNanos(1);
+
+  private static final long LONGEST_AVOIDANCE_NANOS = SECONDS.toNanos(16);
+
+  private record Avoidance(long untilNanos, long lengthNanos) {}
+
+  /** What a look needs to know of the client's present choice. */
+  interface Choice {
+    /** Whether the node could be the home. */
+    boolean isFit(Link link);
+
+    /** Whether it is the home, or as good but for its speed. */
+    boolean isPeer(Link link);
+
+    boolean hasPeers();
+
+    /** Whether the home is not among the nodes that would be chosen if all were equally quick. */
+    boolean isAway();
+
+    /** Whether writes wait for a reason that may follow them, so that only lag can be compared. */
+    boolean areWaitsMisleading();
+
+    /** Whether a backlog wants a node beyond the peers. */
+    boolean wantsSpare();
+  }
+
+  private final Nodes nodes;
+  private final Alarm alarm;
+  private final Lateness lateness;
+  private final RandomGenerator random;
+  private final Choice choice;
+  private final Map<Link, Avoidance> avoided = new HashMap<>();
+
+  /** The others that were pinged in the look that is open. */
+  private final List<Link> asked = new ArrayList<>();
+
+  private @Nullable Link watched;
+  private long watchedTerm;
+
+  /** What the watched node takes for a write when nothing queues. */
+  private long leastNanos;
+
+  private long lookedAtNanos = -LEAST_LOOK_GAP_NANOS;
+  private long lookEndsAtNanos;
+  private long nextLookNanos;
+  private long delayAtLookNanos;
+
+  /** Drawn once for each look, from 0 to 1. */
+  private double reluctance;
+
+  private @Nullable Link spare;
+
+  AnswerTimes(Nodes nodes, Alarm alarm, Lateness lateness, RandomGenerator random, Choice choice) {
+    this.nodes = nodes;
+    this.alarm = alarm;
+    this.lateness = lateness;
+    this.random = random;
+    this.choice = choice;
+  }
+
+  /** How far the node's state trails the watermark. It tells every session when that matters. */
+  static long lagNanos(Link link) {
+    return MICROSECONDS.toNanos(Integer.toUnsignedLong(link.leadership().getLagMicros()));
+  }
+
+  /** Whether the leader can serve more clients. */
+  static boolean hasRoomBesideLeading(Link leader) {
+    return leader.leadership().getLoad() <= LEADER_LOAD;
+  }
+
+  /** Call it at each step. Returns the node that should be the home instead, if there is one. */
+  @Nullable Link quickerThan(Link home) {
+    long delayNanos = delayAt(home);
+    if (!asked.isEmpty()) {
+      return judge(home, delayNanos);
+    }
+    boolean isDue =
+        alarm.now() >= nextLookNanos
+            && (delayNanos + handicapNanos(home) > NOISE_NANOS
+                || choice.isAway()
+                || choice.wantsSpare());
+    boolean isUrgent = delayNanos > Math.max(URGENT_NANOS, 2 * delayAtLookNanos);
+    if ((isDue || isUrgent) && alarm.isDue(lookedAtNanos + LEAST_LOOK_GAP_NANOS)) {
+      look(home, delayNanos);
+    } else if (alarm.now() >= nextLookNanos) {
+      delayAtLookNanos = 0;
+    }
+    return null;
+  }
+
+  /**
+   * The quickest node beyond the peers, if the last look found it no more delayed than the home.
+   */
+  @Nullable Link spare() {
+    return spare;
+  }
+
+  /** Whether this client has lately left the node for being slow. */
+  boolean isAvoided(Link link) {
+    Avoidance avoidance = avoided.get(link);
+    return avoidance != null && alarm.now() < avoidance.untilNanos();
+  }
+
+  /** How much longer than it need the home takes, by its own word or by this client's writes. */
+  private long delayAt(Link home) {
+    if (!home.equals(watched) || watchedTerm != nodes.term()) {
+      watched = home;
+      watchedTerm = nodes.term();
+      leastNanos = Long.MAX_VALUE;
+      delayAtLookNanos = 0;
+      asked.clear();
+    }
+    long reportedNanos = waitNanos(home) == 0 ? 0 : home.roundTripNanos() + waitNanos(home);
+    long nanos = Math.max(reportedNanos, home.exchange().standingWaitNanos(alarm.now()));
+    if (nanos > 0) {
+      leastNanos = Math.min(leastNanos, nanos);
+    }
+    long unqueuedNanos = choice.isAway() ? leastNanos : Math.min(leastNanos, lateness.leastNanos());
+    return lagNanos(home) + Math.max(0, nanos - unqueuedNanos);
+  }
+
+  private void look(Link home, long delayNanos) {
+    lookedAtNanos = alarm.now();
+    lookEndsAtNanos = 0;
+    nextLookNanos = alarm.now() + random.nextLong(2 * MEAN_LOOK_GAP_NANOS);
+    delayAtLookNanos = delayNanos;
+    reluctance = random.nextDouble();
+    for (Link link : nodes.links()) {
+      // The leader's handicap depends on its load, which only its pong can tell.
+      long leastExtraNanos =
+          detourNanos(home, link) + Math.min(handicapNanos(link), LEADER_HANDICAP_NANOS);
+      boolean couldWin = leastExtraNanos < delayNanos + handicapNanos(home) + NOISE_NANOS;
+      boolean isNearer = detourNanos(link, home) > NOISE_NANOS;
+      if (!link.equals(home)
+          && choice.isFit(link)
+          && (couldWin || (choice.isAway() && isNearer) || choice.wantsSpare())) {
+        asked.add(link);
+        link.ping();
+        lookEndsAtNanos =
+            Math.max(lookEndsAtNanos, alarm.now() + link.roundTripNanos() + PONG_PATIENCE_NANOS);
+      }
+    }
+    if (!asked.isEmpty()) {
+      home.ping();
+    }
+  }
+
+  /** A near node that is good enough need not wait for the far ones' pongs. */
+  private @Nullable Link judge(Link home, long delayNanos) {
+    boolean isOver =
+        (hasAnswered(home) && asked.stream().allMatch(this::hasAnswered))
+            || alarm.isDue(lookEndsAtNanos);
+    Link quickest = quickest(home, isOver, link -> isWorthAMove(home, link, delayNanos));
+    if (isOver) {
+      Link beyond = quickest(home, true, link -> !choice.isPeer(link) && !link.isFull());
+      boolean helps =
+          beyond != null
+              && waitNanos(beyond) + lagNanos(beyond)
+                  <= waitNanos(home) + lagNanos(home) + detourNanos(home, beyond);
+      spare = helps ? beyond : null;
+    }
+    if (quickest != null && Math.min(gainNanos(home, quickest), delayNanos) > URGENT_NANOS) {
+      avoid(home);
+    }
+    if (quickest != null || isOver) {
+      asked.clear();
+    }
+    return quickest;
+  }
+
+  private @Nullable Link quickest(Link home, boolean isOver, Predicate<Link> wanted) {
+    Link quickest = null;
+    long leastTimeNanos = Long.MAX_VALUE;
+    for (Link link : asked) {
+      boolean mayTakeMore =
+          !leads(link) || (hasRoomBesideLeading(link) && (isOver || waitNanos(link) > 0));
+      if (hasAnswered(link) && choice.isFit(link) && mayTakeMore && wanted.test(link)) {
+        long nanos = answerNanos(link, home);
+        quickest = nanos < leastTimeNanos ? link : quickest;
+        leastTimeNanos = Math.min(leastTimeNanos, nanos);
+      }
+    }
+    return quickest;
+  }
+
+  private boolean isWorthAMove(Link home, Link other, long delayNanos) {
+    long gainNanos = gainNanos(home, other);
+    long pullNanos = isAvoided(other) ? -URGENT_NANOS : MOST_PULL_NANOS;
+    // Between two nodes that both have a queue, only a share of the difference moves.
+    long othersDelayNanos = delayNanos - gainNanos - 2 * detourNanos(home, other);
+    return Math.min(gainNanos, delayNanos + pullNanos)
+        > NOISE_NANOS + reluctance * Math.max(SURE_GAIN_NANOS, 4 * othersDelayNanos);
+  }
+
+  private long gainNanos(Link home, Link other) {
+    return choice.areWaitsMisleading()
+        ? lagNanos(home) - lagNanos(other) - 2 * detourNanos(home, other) - handicapNanos(other)
+        : answerNanosAtHome(home) - answerNanos(other, home);
+  }
+
+  private void avoid(Link link) {
+    avoided.values().removeIf(old -> alarm.now() - old.untilNanos() > LONGEST_AVOIDANCE_NANOS);
+    Avoidance last = avoided.get(link);
+    long lengthNanos =
+        last == null
+            ? FIRST_AVOIDANCE_NANOS
+            : Math.min(2 * last.lengthNanos(), LONGEST_AVOIDANCE_NANOS);
+    avoided.put(link, new Avoidance(alarm.now() + lengthNanos, lengthNanos));
+  }
+
+  /**
+   * Identities take turns on a node, so its mean may be far above what this client's writes take.
+   */
+  private long answerNanosAtHome(Link home) {
+    long tripNanos = hasAnswered(home) ? home.lastTripNanos() : alarm.now() - lookedAtNanos;
+    long ownNanos = home.exchange().longestWaitNanos(alarm.now());
+    long writeNanos =
+        waitNanos(home) == 0
+            ? tripNanos + unqueuedWaitNanos(home, home)
+            : tripNanos + waitNanos(home);
+    return (ownNanos == 0 ? writeNanos : Math.min(writeNanos, ownNanos + NOISE_NANOS))
+        + readNanos(home);
+  }
+
+  private long answerNanos(Link link, Link home) {
+    long waitNanos = waitNanos(link);
+    if (waitNanos == 0) {
+      waitNanos = leads(link) ? leastWaitOfFollowers() : 0;
+    }
+    return link.lastTripNanos()
+        + (waitNanos == 0 ? unqueuedWaitNanos(link, home) : waitNanos)
+        + readNanos(link);
+  }
+
+  private long readNanos(Link link) {
+    return lagNanos(link) + link.roundTripNanos() + handicapNanos(link);
+  }
+
+  /** A node without writes is presumed to have no queue, and to lie no nearer to the leader. */
+  private long unqueuedWaitNanos(Link link, Link home) {
+    return Math.max(0, Math.min(leastNanos, lateness.leastNanos()) - home.roundTripNanos())
+        + detourNanos(home, link);
+  }
+
+  /** A leader without writes of its own may itself be why all the followers wait. */
+  private long leastWaitOfFollowers() {
+    return asked.stream()
+        .filter(this::hasAnswered)
+        .mapToLong(AnswerTimes::waitNanos)
+        .filter(nanos -> nanos > 0)
+        .min()
+        .orElse(0);
+  }
+
+  private long handicapNanos(Link link) {
+    if (!leads(link)) {
+      return 0;
+    }
+    if (choice.isAway() || !choice.isPeer(link)) {
+      return hasRoomBesideLeading(link) ? LEADER_HANDICAP_NANOS : BUSY_LEADER_HANDICAP_NANOS;
+    }
+    // A leader that is alone in its region has always served it.
+    return hasRoomBesideLeading(link) || !choice.hasPeers() ? 0 : BUSY_LEADER_HANDICAP_NANOS;
+  }
+
+  private boolean leads(Link link) {
+    return link.name().equals(nodes.leader());
+  }
+
+  private boolean hasAnswered(Link link) {
+    return link.hasAnsweredPingSince(lookedAtNanos);
+  }
+
+  private static long waitNanos(Link link) {
+    return MICROSECONDS.toNanos(Integer.toUnsignedLong(link.leadership().getWaitMicros()));
+  }
+
+  /** How much farther away the other node is, or zero. */
+  static long detourNanos(Link from, Link to) {
+    return Math.max(0, to.roundTripNanos() - from.roundTripNanos());
+  }
+}

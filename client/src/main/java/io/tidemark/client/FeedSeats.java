@@ -1,0 +1,53 @@
+package io.tidemark.client;
+
+import static io.tidemark.client.AnswerTimes.detourNanos;
+import static io.tidemark.client.AnswerTimes.lagNanos;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The nodes from which this client's feeds come. A feed is told to move to the home if its node has
+ * proved slow, lags, or is farther away. It does not follow a move that only evens out the load.
+ * Belongs to the loop.
+ */
+final class FeedSeats {
+  private static final long LAG_NANOS = AnswerTimes.SURE_GAIN_NANOS / 2;
+
+  /** Whichever side ends the seat completes {@code given}. */
+  private record Seat(Link link, long stayUntilNanos, CompletableFuture<Void> given) {}
+
+  private final Alarm alarm;
+  private final AnswerTimes times;
+  private final List<Seat> seats = new ArrayList<>();
+
+  FeedSeats(Alarm alarm, AnswerTimes times) {
+    this.alarm = alarm;
+    this.times = times;
+  }
+
+  /** Completes {@code givenUp} when the feed should move, but not within {@code stayNanos}. */
+  void add(Link link, long stayNanos, CompletableFuture<Void> givenUp) {
+    seats.removeIf(seat -> seat.given().isDone());
+    seats.add(new Seat(link, alarm.now() + stayNanos, givenUp));
+  }
+
+  void follow(Link home) {
+    for (int i = seats.size() - 1; i >= 0; i--) {
+      Seat seat = seats.get(i);
+      if (!seat.link().equals(home)
+          && isWorse(seat.link(), home)
+          && alarm.isDue(seat.stayUntilNanos())) {
+        seats.remove(i).given().complete(null);
+      }
+    }
+  }
+
+  private boolean isWorse(Link link, Link home) {
+    long lostNanos = lagNanos(link) - lagNanos(home) - detourNanos(link, home);
+    return lostNanos > LAG_NANOS
+        || (lostNanos >= 0 && detourNanos(home, link) > Balancer.NEAR_NANOS)
+        || (times.isAvoided(link) && !times.isAvoided(home) && lagNanos(home) <= lagNanos(link));
+  }
+}

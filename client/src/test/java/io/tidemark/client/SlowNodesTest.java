@@ -1,0 +1,173 @@
+package io.tidemark.client;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.api.Bytes;
+import io.tidemark.client.ModelCluster.Node;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A hundred clients in the east write 2,000 times a second in all, in simulated time. The leader n1
+ * and two followers are beside them, and two more followers are 20 ms away.
+ */
+class SlowNodesTest {
+  private final ModelCluster cluster = new ModelCluster();
+  private final Node leader = cluster.add("n1", "east", 0);
+  private final Node one = cluster.add("n2", "east", 0);
+  private final Node other = cluster.add("n3", "east", 0);
+  private final List<Node> far =
+      List.of(cluster.add("n4", "central", 10), cluster.add("n5", "central", 10));
+  private final List<Node> all = List.of(leader, one, other, far.getFirst(), far.getLast());
+  private final List<TidemarkClient> clients =
+      Stream.generate(() -> cluster.client().region("east").build()).limit(100).toList();
+  private final List<Long> waitsMillis = new ArrayList<>();
+  private final Random random = new Random(1);
+
+  SlowNodesTest() {
+    all.forEach(node -> node.timesWrites = true);
+    far.forEach(node -> node.commitNanos = MILLISECONDS.toNanos(40));
+    cluster.run(2000);
+    write(2000);
+  }
+
+  /** Leaves this span's requests in the nodes' lists, and its waits in {@link #waitsMillis}. */
+  private void write(int millis) {
+    all.forEach(node -> node.requests.clear());
+    waitsMillis.clear();
+    for (int i = 0; i < 2 * millis; i++) {
+      long start = cluster.nowMillis();
+      var _ =
+          clients
+              .get(random.nextInt(clients.size()))
+              .writeAsync(ClientFixture.put())
+              .thenRun(() -> waitsMillis.add(cluster.nowMillis() - start));
+      cluster.run(i % 2);
+    }
+  }
+
+  private long waitMillisAt(int percent) {
+    return waitsMillis.stream().sorted().toList().get(waitsMillis.size() * percent / 100);
+  }
+
+  private static void holdTo(Node node, int writesPerSecond) {
+    node.serviceNanos = MICROSECONDS.toNanos(1_000_000 / writesPerSecond);
+  }
+
+  private int farRequests() {
+    return far.stream().mapToInt(node -> node.requests.size()).sum();
+  }
+
+  @Test
+  void aNodeThatAnswersSteadilyButTooSlowlyIsLeftThoughItGivesNoReason() {
+    holdTo(one, 333);
+
+    write(6000);
+
+    assertThat(waitMillisAt(99)).isLessThan(150);
+    assertThat(leader.requests.size() + farRequests()).isLessThan(200);
+  }
+
+  @Test
+  void aNodeThatLagsIsLeftAtOnceAndItsClientsComeBackAFewAtATime() {
+    other.kill();
+    leader.reportLoad(90);
+    write(1000);
+    one.reportLag(200);
+    cluster.run(50);
+    write(3000);
+    assertThat(one.requests).isEmpty();
+    assertThat(leader.requests).isEmpty();
+
+    one.reportLag(0);
+    write(500);
+    assertThat(one.requests).hasSizeBetween(1, 250);
+    write(15_000);
+    write(500);
+    assertThat(one.requests).hasSizeGreaterThan(900);
+  }
+
+  @Test
+  void aClientThatSendsNothingHasLeftALaggingNodeBeforeItsNextRead() {
+    one.requests.clear();
+    one.reportLag(100);
+    cluster.run(50);
+
+    clients.forEach(client -> client.getAsync("t", Bytes.utf8("k"), View.COMMITTED).isDone());
+    cluster.run(5);
+
+    assertThat(one.requests).isEmpty();
+  }
+
+  @Test
+  void whenEveryNodeSlowsDownAlikeNobodyLeavesTheNearFollowers() {
+    int elsewhere = 0;
+    for (int step = 0; step < 30; step++) {
+      all.forEach(node -> node.commitNanos += MILLISECONDS.toNanos(10));
+      far.forEach(node -> node.reportWait((int) (node.commitNanos / 1000)));
+      write(100);
+      elsewhere += leader.requests.size() + farRequests();
+    }
+
+    assertThat(elsewhere).isZero();
+    write(2000);
+    assertThat(one.requests).hasSizeBetween(1400, 2600);
+  }
+
+  @Test
+  void aSmallDifferenceMovesClientsSlowly() {
+    one.commitNanos = MILLISECONDS.toNanos(27);
+
+    write(1000);
+    assertThat(one.requests).hasSizeGreaterThan(700);
+    write(30_000);
+    write(1000);
+    assertThat(one.requests).hasSizeLessThan(200);
+  }
+
+  @Test
+  void aLoneFollowerSharesItsRegionWithALeaderThatHasRoom() {
+    other.kill();
+    write(2000);
+    assertThat(leader.requests).as("a prompt follower needs no help").isEmpty();
+
+    holdTo(one, 1300);
+    write(5000);
+    write(10_000);
+
+    assertThat(waitMillisAt(99)).isLessThan(60);
+    assertThat(farRequests()).isLessThan(200);
+  }
+
+  @Test
+  void whatALoneFollowerCannotTakeGoesToTheNextRegionIfTheLeaderIsBusy() {
+    other.kill();
+    leader.reportLoad(90);
+    holdTo(one, 1300);
+    write(25_000);
+
+    write(20_000);
+
+    assertThat(leader.requests).isEmpty();
+    assertThat(waitMillisAt(99)).isLessThan(150);
+    assertThat(one.requests).as("it is kept at work").hasSizeGreaterThan(20 * 800);
+  }
+
+  @Test
+  void aNodeThatComesBackColdGetsOnlyAFewClientsWhileItIsSlow() {
+    one.reportLag(500);
+    write(2000);
+    holdTo(other, 2300);
+    one.commitNanos = MILLISECONDS.toNanos(80);
+    one.reportLag(0);
+
+    write(10_000);
+
+    assertThat(one.requests).hasSizeLessThan(400);
+  }
+}

@@ -1,0 +1,56 @@
+package io.tidemark.consensus.contact;
+
+import static io.tidemark.consensus.host.Timing.NEVER;
+
+import io.tidemark.consensus.host.Timing;
+
+/**
+ * The share of the recent time in which this member's process was kept from running. Unlike the
+ * gaps between its steps, that does not grow with its work, so it tells a sick machine from a load
+ * that would follow the lead anywhere. One pause, however long, is not enough to reach any mark.
+ */
+final class Pauses {
+  /** From this share, a member is no help as a leader or a relay. */
+  private static final double HINDERED = 0.3;
+
+  /** From this share, a leader should go at once. */
+  private static final double STARVED = 0.45;
+
+  private final Timing timing;
+  private long seenNanos = -1;
+  private long updatedAt;
+  private double share;
+  private long hinderedAt = NEVER;
+  private long starvedAt = NEVER;
+
+  Pauses(Timing timing) {
+    this.timing = timing;
+  }
+
+  /** Takes the host's {@link io.tidemark.consensus.host.Host#pausedNanos count}. */
+  void update(long pausedNanos, long now) {
+    if (seenNanos >= 0 && (share > 0 || pausedNanos > seenNanos)) {
+      double memory = 4.0 * timing.heartbeat();
+      share *= Math.exp((updatedAt - now) / memory);
+      share += Math.min(pausedNanos - seenNanos, timing.heartbeat()) / memory;
+      share = share < 0.001 ? 0 : share;
+      hinderedAt = share > HINDERED ? now : hinderedAt;
+      starvedAt = share > STARVED ? now : starvedAt;
+    }
+    seenNanos = pausedNanos;
+    updatedAt = now;
+  }
+
+  boolean hinder(long now) {
+    return now - hinderedAt < timing.lease();
+  }
+
+  boolean starve(long now) {
+    return now - starvedAt < timing.poll();
+  }
+
+  /** About what they add to an answer, which meets them at several stages. Zero for a lone one. */
+  long delayNanos(long now) {
+    return hinder(now) ? (long) (Math.max(share, HINDERED) * 3 * timing.heartbeat()) : 0;
+  }
+}
