@@ -29,11 +29,8 @@ public interface WriteFlow {
   /** How many writes wait for their turn. */
   int waiting();
 
-  /**
-   * For how long the writes of a stream may be gathered before they are submitted together. It is a
-   * small part of what a commit takes, or zero if commits are too quick for that to be worthwhile.
-   */
-  long gatherNanos();
+  /** For how long the writes of a stream may be gathered before they are submitted together. */
+  Gathering gathering();
 
   /** Says whether writes are gathered so. The executors then need not wait for more of them. */
   void setGathered(boolean gathered);

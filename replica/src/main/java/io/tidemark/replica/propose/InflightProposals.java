@@ -242,9 +242,12 @@ final class InflightProposals {
     }
   }
 
-  /** Does not let finished runs wait longer than the spacing for those that follow them. */
-  void sendOpenIfDue() {
-    if (contact.nowNanos() >= Math.max(spacedUntilNanos, openedNanos + contact.spacingNanos())) {
+  /**
+   * Does not let finished runs wait longer than the stretched spacing for those that follow them.
+   */
+  void sendOpenIfDue(long stretchNanos) {
+    if (contact.nowNanos() - stretchNanos
+        >= Math.max(spacedUntilNanos, openedNanos + contact.spacingNanos())) {
       sendOpen();
     }
   }

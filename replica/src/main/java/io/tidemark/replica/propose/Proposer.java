@@ -6,6 +6,7 @@ import io.tidemark.replica.Replica;
 import io.tidemark.replica.flow.CommitWaits;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
+import io.tidemark.replica.flow.Gathering;
 import io.tidemark.replica.flow.Lag;
 import io.tidemark.replica.flow.WriteFlow;
 import io.tidemark.replica.lead.Proposal;
@@ -56,14 +57,6 @@ public final class Proposer implements WriteFlow {
   /** How long a write may wait for its turn. It is less than a single request's deadline. */
   static final long LONGEST_QUEUE_NANOS = 8_000_000_000L;
 
-  /** Writes are gathered for at most this part of the least time that a commit takes. */
-  private static final int GATHERS_PER_COMMIT = 20;
-
-  private static final long LONGEST_GATHER_NANOS = 1_000_000;
-
-  /** A shorter wait would spare no wake-up. */
-  private static final long SHORTEST_GATHER_NANOS = 400_000;
-
   /** With fewer writes under way, answering them costs less than waking another thread. */
   private static final int MANY_WRITES = 256;
 
@@ -80,6 +73,9 @@ public final class Proposer implements WriteFlow {
 
     /** Whether recent runs spent much of their time blocked. */
     boolean runsBlock();
+
+    /** For how much of the time this node's cores have lately been busy. */
+    int loadPercent();
 
     /** Has an idle executor work with its {@link Runner} until that says to stop. */
     void startExecutor();
@@ -133,7 +129,7 @@ public final class Proposer implements WriteFlow {
   private volatile boolean outOfTouch;
   private volatile boolean saturated;
   private volatile boolean leadsAndServesMany;
-  private volatile long leastCommitNanos;
+  private volatile Gathering gathering = Gathering.NONE;
   private volatile CommitWaits commitWaits = CommitWaits.NONE;
 
   /** Whether a write is likely to wait for this node's own status, and not the leader's word. */
@@ -274,9 +270,8 @@ public final class Proposer implements WriteFlow {
   }
 
   @Override
-  public long gatherNanos() {
-    long nanos = Math.min(leastCommitNanos / GATHERS_PER_COMMIT, LONGEST_GATHER_NANOS);
-    return nanos < SHORTEST_GATHER_NANOS ? 0 : nanos;
+  public Gathering gathering() {
+    return gathering;
   }
 
   @Override
@@ -374,7 +369,7 @@ public final class Proposer implements WriteFlow {
 
   /** Returns the calls to make without the lock. */
   private List<Runnable> finishStep() {
-    inflight.sendOpenIfDue();
+    inflight.sendOpenIfDue(gathering.stretchNanos());
     if (nowNanos >= nextChoresNanos) {
       nextChoresNanos = nowNanos + BUSY_TICK_NANOS;
       doChores();
@@ -428,7 +423,7 @@ public final class Proposer implements WriteFlow {
     electionBacklog.update(contact, writeQueue);
     saturated = !electionBacklog.waitsForLeader() && writeQueue.hasLateStart(nowNanos);
     commitWaits = writeQueue.commitWaits();
-    leastCommitNanos = writeQueue.leastCommitNanos();
+    gathering = Gathering.of(writeQueue.leastCommitNanos(), host.loadPercent());
     inflight.askAgainIfDue();
     replica.consensus().setProposalsQueue(inflight.isQueuedOnTheLink());
     gates.sample(

@@ -97,7 +97,7 @@ public final class Front implements AutoCloseable {
     admission = new Admission(replica.writeFlow());
     admission.bindTo(parts.registry());
     WriteFlow flow = replica.writeFlow();
-    var beat = new Beat(tally::admitted, tally::received, flow::gatherNanos, System.nanoTime());
+    var beat = new Beat(tally::admitted, tally::received, flow::gathering, System.nanoTime());
     loops = new Loops(Loops.COUNT, beat, flow::setGathered);
     var forwardedTo = new CompletableFuture<Operations>();
     var forwarder =

@@ -45,6 +45,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   private static final int RUNS_PER_SAMPLE = 32;
 
   private final BlockingGauge blocking = new BlockingGauge();
+  private final CoreGauge cores = new CoreGauge(CORES);
   private final LeadersHash leadersHash;
   private Supplier<@Nullable Head> committedHead = () -> null;
   private final String self;
@@ -71,7 +72,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
     this.warmUp = warmUp;
     this.leadersHash = leadersHash;
     rehearsing = new DutyLoop("rehearsal", warmUp::rehearse, onFailure);
-    answering = new DutyLoop("answerer", () -> Long.MAX_VALUE, onFailure);
+    answering = new DutyLoop("answerer", cores::sampleIfDue, onFailure);
     this.self = self;
     this.core = core;
     executors =
@@ -153,6 +154,11 @@ final class Proposing implements Proposer.Host, AutoCloseable {
   @Override
   public boolean runsBlock() {
     return blocking.isHigh();
+  }
+
+  @Override
+  public int loadPercent() {
+    return cores.percent();
   }
 
   @Override

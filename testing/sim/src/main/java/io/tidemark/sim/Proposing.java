@@ -36,6 +36,12 @@ final class Proposing implements Proposer.Host {
     return cluster.profile().slowRuns() > 0 && world.now() / (1000 * World.MS) % 3 == 0;
   }
 
+  /** The cores are full in another of those seconds. */
+  @Override
+  public int loadPercent() {
+    return cluster.profile().slowRuns() > 0 && world.now() / (1000 * World.MS) % 3 == 1 ? 100 : 0;
+  }
+
   @Override
   public void startExecutor() {
     boolean spare = firstIsAwake;

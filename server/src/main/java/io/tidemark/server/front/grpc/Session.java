@@ -131,7 +131,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
       sessions.gates().addWait(Gate.PACING, restNanos);
       var _ = mailbox().postLater(this::endRest, restNanos);
     }
-    if (wasIdle && !closed && !outbox.isEmpty()) {
+    if (wasIdle && !closed && !outbox.isEmpty() && !mailbox().holdsReplies()) {
       send(); // A read that was answered on the spot need not wait for the other connections.
     }
   }

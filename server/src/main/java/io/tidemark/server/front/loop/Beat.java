@@ -1,15 +1,18 @@
 package io.tidemark.server.front.loop;
 
+import io.tidemark.replica.flow.Gathering;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * Decides whether one thread should read all connections at intervals, in place of each loop's
- * thread waking for each message. A wake-up costs as much as serving two writes, mostly in cold
- * caches (journal/front-beat.md).
+ * Decides whether the loops should read their connections at intervals, in place of waking for each
+ * message. A wake-up costs as much as serving two writes, mostly in cold caches
+ * (journal/front-beat.md).
  *
- * <p>There is a beat only while several writes arrive in each period, they are most of the
- * requests, and the one thread has time left to rest. A lone client, or traffic that mostly reads,
- * so waits for nothing. Belongs to the first loop's thread.
+ * <p>There is a beat only while several writes arrive in each period, and they are most of the
+ * requests. A lone client, or traffic that mostly reads, so waits for nothing. One thread runs all
+ * loops while it has time left to rest. Otherwise each keeps the beat on its own. Belongs to the
+ * first loop's thread.
  */
 public final class Beat {
   /** The traffic is judged this often. */
@@ -24,9 +27,8 @@ public final class Beat {
 
   private final LongSupplier writes;
   private final LongSupplier requests;
-  private final LongSupplier allowedNanos;
-  private long periodNanos;
-  private boolean hasReads;
+  private final Supplier<Gathering> allowed;
+  private Tempo tempo = Tempo.NONE;
   private long reviewedNanos;
   private long retryNanos;
   private long restedNanos;
@@ -38,28 +40,22 @@ public final class Beat {
    *
    * @param writes how many the node has admitted so far
    * @param requests how many of all kinds it has received so far
-   * @param allowedNanos how long writes may wait for each other, or zero
+   * @param allowed how long writes may wait for each other
    */
   public Beat(
-      LongSupplier writes, LongSupplier requests, LongSupplier allowedNanos, long nowNanos) {
+      LongSupplier writes, LongSupplier requests, Supplier<Gathering> allowed, long nowNanos) {
     this.writes = writes;
     this.requests = requests;
-    this.allowedNanos = allowedNanos;
+    this.allowed = allowed;
     reviewedNanos = nowNanos;
     retryNanos = nowNanos;
   }
 
-  /** The interval at which to submit the writes, or zero if there is no beat now. */
-  long periodNanos(long nowNanos) {
+  Tempo tempo(long nowNanos) {
     if (nowNanos - reviewedNanos >= REVIEW_NANOS) {
       review(nowNanos);
     }
-    return periodNanos;
-  }
-
-  /** The longest time between two readings of the sockets. Reads halve it, as they wait for it. */
-  long pollNanos() {
-    return hasReads ? periodNanos / 2 : periodNanos;
+    return tempo;
   }
 
   /** Notes time for which the thread had nothing to do. */
@@ -71,15 +67,20 @@ public final class Beat {
     long elapsedNanos = nowNanos - reviewedNanos;
     long newWrites = writes.getAsLong() - writesBefore;
     long newRequests = requests.getAsLong() - requestsBefore;
-    if (periodNanos > 0 && restedNanos * 100 < elapsedNanos * LEAST_REST_PERCENT) {
+    if (tempo.isShared() && restedNanos * 100 < elapsedNanos * LEAST_REST_PERCENT) {
       retryNanos = nowNanos + RETRY_NANOS;
     }
-    long allowed = allowedNanos.getAsLong();
+    Gathering wait = allowed.get();
     boolean streams =
-        newWrites * allowed >= LEAST_WRITES_PER_PERIOD * elapsedNanos
+        newWrites * wait.usualNanos() >= LEAST_WRITES_PER_PERIOD * elapsedNanos
             && 2 * newWrites >= newRequests;
-    periodNanos = streams && nowNanos - retryNanos >= 0 ? allowed : 0;
-    hasReads = (newRequests - newWrites) * 100 >= newRequests * LEAST_READ_PERCENT;
+    // Reads wait for the sockets to be read, and not for the beat.
+    boolean hasReads = (newRequests - newWrites) * 100 >= newRequests * LEAST_READ_PERCENT;
+    long pollNanos = wait.nanos() - (hasReads ? wait.usualNanos() / 2 : 0);
+    tempo =
+        streams
+            ? new Tempo(wait.nanos(), pollNanos, wait.stretchNanos(), nowNanos - retryNanos >= 0)
+            : Tempo.NONE;
     writesBefore += newWrites;
     requestsBefore += newRequests;
     reviewedNanos = nowNanos;

@@ -8,4 +8,7 @@ public interface Gatherer {
    * @return false if there is no beat now, and the task has not been taken
    */
   boolean gather(Runnable task);
+
+  /** Whether the beat is stretched, so that sharing a message is worth more than a quick reply. */
+  boolean isStretched();
 }

@@ -21,6 +21,9 @@ final class LendableLoop extends SingleThreadIoEventLoop implements Gatherer {
     LENT
   }
 
+  /** Those of the loop's own thread. */
+  final Turns turns = new Turns();
+
   private final Loops group;
   private final AtomicReference<State> state = new AtomicReference<>(State.KEPT);
   private volatile @Nullable Thread owner;
@@ -37,6 +40,7 @@ final class LendableLoop extends SingleThreadIoEventLoop implements Gatherer {
     borrower = Thread.currentThread();
     state.set(State.ASKED_FOR);
     wakeup(false);
+    turns.endRest();
   }
 
   /** Only the borrower may call this, whether or not it has got the loop yet. */
@@ -56,13 +60,19 @@ final class LendableLoop extends SingleThreadIoEventLoop implements Gatherer {
     }
   }
 
-  void runTasks() {
-    var _ = runAllTasks(TASKS_NANOS);
+  /** Leaves tasks for the next turn only once that may begin, so that no rest holds them up. */
+  void runTasks(Tempo tempo) {
+    var _ = runAllTasks(Math.max(TASKS_NANOS, tempo.leastNanos()));
   }
 
   @Override
   public boolean gather(Runnable task) {
-    return group.gather(() -> safeExecute(task));
+    return turnsOfHolder().gather(() -> safeExecute(task));
+  }
+
+  @Override
+  public boolean isStretched() {
+    return group.tempo().isStretched();
   }
 
   @Override
@@ -73,7 +83,7 @@ final class LendableLoop extends SingleThreadIoEventLoop implements Gatherer {
   @Override
   public void execute(Runnable task) {
     super.execute(task);
-    group.endRest();
+    turnsOfHolder().endRest();
   }
 
   /** Netty waits for its sockets only if this is false. */
@@ -100,7 +110,12 @@ final class LendableLoop extends SingleThreadIoEventLoop implements Gatherer {
     }
   }
 
+  private Turns turnsOfHolder() {
+    return state.get() == State.LENT ? group.sharedTurns() : turns;
+  }
+
   private void lend() {
+    turns.stop();
     owner = Thread.currentThread();
     // It may have been given back and asked for again before this thread wakes.
     while (state.compareAndSet(State.ASKED_FOR, State.LENT) || state.get() == State.LENT) {

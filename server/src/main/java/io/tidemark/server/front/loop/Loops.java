@@ -9,19 +9,14 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.tidemark.store.os.Scheduler;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The event loops of the client port. While there is a {@link Beat}, the first loop's thread
- * borrows the others. It then reads their sockets at intervals, and is woken in between only for
- * tasks, such as replies. A read is answered as soon as it is read, and writes wait for the beat.
+ * The event loops of the client port. While there is a {@link Beat}, they run in {@link Turns}. The
+ * first loop's thread then borrows the others, for as long as it keeps up.
  */
 public final class Loops extends MultiThreadIoEventLoopGroup {
   /** Enough for a node whose clients send every request in a call of its own. */
@@ -34,29 +29,23 @@ public final class Loops extends MultiThreadIoEventLoopGroup {
   private final List<LendableLoop> all;
   private final LendableLoop first;
   private final Beat beat;
-  private final Consumer<Boolean> onBeat;
+  private final Consumer<Boolean> onShared;
 
-  /** The first loop's thread, while it rests between two turns on the beat. */
-  private volatile @Nullable Thread resting;
+  /** Only the first loop's thread changes it. */
+  private volatile Tempo tempo = Tempo.NONE;
 
-  // The first loop's thread owns these.
-  private boolean borrowing;
-  private long polledNanos;
-  private long beatNanos;
-  private long earliestBeatNanos = System.nanoTime();
-  private final Queue<Runnable> gathered = new ArrayDeque<>();
-
-  /** {@code onBeat} is told whenever the beat begins or ends. */
-  public Loops(int count, Beat beat, Consumer<Boolean> onBeat) {
+  /** {@code onShared} is told whenever one thread begins or ceases to run all loops. */
+  public Loops(int count, Beat beat, Consumer<Boolean> onShared) {
     super(
         count,
         ThreadFactories.newEventLoopThreadFactory("front", true),
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     this.beat = beat;
-    this.onBeat = onBeat;
+    this.onShared = onShared;
     all = Streams.stream(this).map(LendableLoop.class::cast).toList();
     first = all.getFirst();
     all.forEach(loop -> loop.execute(Scheduler::takeShortTurns));
+    all.forEach(loop -> loop.execute(Scheduler::wakeOnTime));
     var _ = first.scheduleWithFixedDelay(() -> {}, 0, IDLE_REVIEW_MILLIS, TimeUnit.MILLISECONDS);
   }
 
@@ -65,94 +54,47 @@ public final class Loops extends MultiThreadIoEventLoopGroup {
     return new LendableLoop(this, threads, io);
   }
 
-  /** Any thread calls this after it has given a loop a task. */
-  void endRest() {
-    Thread thread = resting;
-    if (thread != null) {
-      resting = null;
-      LockSupport.unpark(thread);
-    }
+  Tempo tempo() {
+    return tempo;
   }
 
-  /** Keeps a task for the next beat. Returns false if the calling thread keeps no beat. */
-  boolean gather(Runnable task) {
-    return first.inEventLoop() && borrowing && gathered.add(task);
+  /** Those of the thread that borrows. */
+  Turns sharedTurns() {
+    return first.turns;
   }
 
-  /** Does one turn of all loops, or returns false if the calling loop is to do just its own. */
+  /** Does one turn on the beat, or returns false if the calling loop is to wait for its sockets. */
   boolean turnOnTheBeat(LendableLoop caller) {
-    if (!caller.equals(first)) {
+    boolean isFirst = caller.equals(first);
+    if (isFirst) {
+      setTempo(first.isShuttingDown() ? Tempo.NONE : beat.tempo(System.nanoTime()));
+    }
+    Tempo now = tempo;
+    if (!now.beats() || caller.isShuttingDown()) {
+      caller.turns.stop();
       return false;
     }
-    long periodNanos = first.isShuttingDown() ? 0 : beat.periodNanos(System.nanoTime());
-    setBorrowing(periodNanos > 0);
-    if (borrowing) {
-      turn(periodNanos);
+    long restedNanos = caller.turns.take(now, isFirst ? all : List.of(caller));
+    if (isFirst) {
+      beat.rested(restedNanos);
     }
-    return borrowing;
+    return true;
   }
 
   /** A loop's own thread calls this after its last turn. Each loop must stop on its own thread. */
   void stopped(LendableLoop caller) {
     if (caller.equals(first)) {
-      setBorrowing(false);
+      setTempo(Tempo.NONE);
     }
   }
 
-  private void setBorrowing(boolean borrows) {
-    if (borrowing != borrows) {
-      borrowing = borrows;
-      runGathered();
-      all.subList(1, all.size()).forEach(borrows ? LendableLoop::borrow : LendableLoop::giveBack);
-      polledNanos = System.nanoTime();
-      beatNanos = polledNanos;
-      onBeat.accept(borrows);
+  private void setTempo(Tempo next) {
+    boolean shared = next.isShared();
+    if (tempo.isShared() != shared) {
+      first.turns.stop();
+      all.subList(1, all.size()).forEach(shared ? LendableLoop::borrow : LendableLoop::giveBack);
+      onShared.accept(shared);
     }
-  }
-
-  /**
-   * A wake-up for replies serves for reading too, and for the beat if that is nearly due. So the
-   * beat falls in step with the leader's watermarks.
-   */
-  private void turn(long periodNanos) {
-    restUntil(Math.min(polledNanos + beat.pollNanos(), beatNanos + periodNanos));
-    forEachHeld(LendableLoop::runTasks);
-    polledNanos = System.nanoTime();
-    forEachHeld(LendableLoop::pollSockets);
-    if (polledNanos - earliestBeatNanos >= 0) {
-      earliestBeatNanos = polledNanos + periodNanos * 2 / 3;
-      beatNanos = polledNanos;
-      runGathered();
-    }
-    forEachHeld(LendableLoop::runTasks);
-  }
-
-  private void runGathered() {
-    for (Runnable task = gathered.poll(); task != null; task = gathered.poll()) {
-      task.run();
-    }
-  }
-
-  private void restUntil(long deadlineNanos) {
-    long startNanos = System.nanoTime();
-    resting = Thread.currentThread();
-    boolean hasTasks = false;
-    for (LendableLoop loop : all) {
-      hasTasks |= loop.inEventLoop() && loop.hasTasks();
-    }
-    if (!hasTasks) {
-      LockSupport.parkNanos(this, deadlineNanos - startNanos);
-      beat.rested(System.nanoTime() - startNanos);
-    }
-    resting = null;
-  }
-
-  /** A loop that has been asked for goes on by itself until its thread has given it up. */
-  private void forEachHeld(Consumer<LendableLoop> action) {
-    for (LendableLoop loop : all) {
-      if (loop.inEventLoop()) {
-        action.accept(loop);
-      }
-    }
+    tempo = next;
   }
 }

@@ -87,6 +87,11 @@ public final class Mailbox {
     return ++readsThisTurn <= READS_PER_TURN;
   }
 
+  /** Whether replies should wait for the end of the turn, to share their messages with others. */
+  public boolean holdsReplies() {
+    return loop instanceof Gatherer gatherer && gatherer.isStretched();
+  }
+
   /** Runs the task on the loop after a delay. Any thread may call this. */
   public Future<?> postLater(Runnable task, long delayNanos) {
     return loop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);

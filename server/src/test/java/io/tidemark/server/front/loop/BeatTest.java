@@ -2,6 +2,7 @@ package io.tidemark.server.front.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.replica.flow.Gathering;
 import org.junit.jupiter.api.Test;
 
 /** When the client port reads on a beat. Each call of {@link #pass} stands for 50 ms. */
@@ -11,8 +12,8 @@ class BeatTest {
   private long nowNanos;
   private long writes;
   private long requests;
-  private long allowedNanos = PERIOD_NANOS;
-  private final Beat beat = new Beat(() -> writes, () -> requests, () -> allowedNanos, nowNanos);
+  private Gathering allowed = new Gathering(PERIOD_NANOS, 0);
+  private final Beat beat = new Beat(() -> writes, () -> requests, () -> allowed, nowNanos);
 
   @Test
   void thereIsABeatOnlyWhileSeveralWritesComeInEachPeriod() {
@@ -30,25 +31,49 @@ class BeatTest {
   @Test
   void socketsAreReadTwiceInAPeriodOnlyIfReadsComeWithTheWrites() {
     var _ = pass(500, 1, 50);
-    assertThat(beat.pollNanos()).isEqualTo(PERIOD_NANOS);
+    assertThat(tempo().pollNanos()).isEqualTo(PERIOD_NANOS);
 
     var _ = pass(500, 50, 50);
-    assertThat(beat.pollNanos()).isEqualTo(PERIOD_NANOS / 2);
+    assertThat(tempo().pollNanos()).isEqualTo(PERIOD_NANOS / 2);
   }
 
   @Test
   void thereIsNoBeatIfTheProposerAllowsNoWait() {
-    allowedNanos = 0;
+    allowed = Gathering.NONE;
     assertThat(pass(500, 0, 0)).isZero();
   }
 
   @Test
-  void aThreadThatHardlyRestsGivesTheBeatUpAndTriesAgainLater() {
+  void aThreadThatHardlyRestsLeavesEachLoopItsOwnBeatAndTriesAgainLater() {
     assertThat(pass(5000, 0, 0)).isPositive();
+    assertThat(tempo().isShared()).isTrue();
     for (long left = Beat.RETRY_NANOS; left > 0; left -= Beat.REVIEW_NANOS) {
-      assertThat(pass(5000, 0, 2)).isZero();
+      assertThat(pass(5000, 0, 2)).isEqualTo(PERIOD_NANOS);
+      assertThat(tempo().isShared()).isFalse();
     }
     assertThat(pass(5000, 0, 0)).isPositive();
+    assertThat(tempo().isShared()).isTrue();
+  }
+
+  @Test
+  void aStretchHoldsWritesReadsAndRepliesUntilTheProposerTakesItBack() {
+    allowed = new Gathering(PERIOD_NANOS, 4_000_000);
+    var _ = pass(5000, 500, 50);
+    assertThat(tempo()).isEqualTo(new Tempo(5_000_000, 4_500_000, 4_000_000, true));
+
+    allowed = new Gathering(PERIOD_NANOS, 0);
+    var _ = pass(5000, 500, 50);
+    assertThat(tempo()).isEqualTo(new Tempo(PERIOD_NANOS, PERIOD_NANOS / 2, 0, true));
+  }
+
+  @Test
+  void aTrickleOfWritesGetsNoBeatHoweverBusyTheCoresAre() {
+    allowed = new Gathering(PERIOD_NANOS, 5_000_000);
+    assertThat(pass(50, 0, 0)).isZero();
+  }
+
+  private Tempo tempo() {
+    return beat.tempo(nowNanos);
   }
 
   /** Returns the period that follows this traffic. */
@@ -57,6 +82,6 @@ class BeatTest {
     requests += newWrites + newReads;
     beat.rested(Beat.REVIEW_NANOS * restPercent / 100);
     nowNanos += Beat.REVIEW_NANOS;
-    return beat.periodNanos(nowNanos);
+    return tempo().periodNanos();
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Streams;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.Server;
 import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.replica.flow.Gathering;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -30,10 +32,15 @@ class LoopsTest {
   private static final int COUNT = 3;
 
   private final AtomicLong allowedNanos = new AtomicLong();
+  private final AtomicLong stretchNanos = new AtomicLong();
 
   /** It sees a write in every nanosecond, so only {@link #allowedNanos} decides. */
   private final Beat beat =
-      new Beat(System::nanoTime, () -> 0, allowedNanos::get, System.nanoTime());
+      new Beat(
+          System::nanoTime,
+          () -> 0,
+          () -> new Gathering(allowedNanos.get(), stretchNanos.get()),
+          System.nanoTime());
 
   private final Loops loops = new Loops(COUNT, beat, _ -> {});
 
@@ -97,6 +104,23 @@ class LoopsTest {
         assertThat(!taken || ran.get()).isTrue();
       } while (taken != beats);
     }
+  }
+
+  @Test
+  void eachLoopKeepsTheBeatOnItsOwnThreadOnceOneThreadIsFull() throws Exception {
+    List<EventExecutor> each = Streams.stream(loops).toList();
+    allowedNanos.set(1_000_000);
+    stretchNanos.set(3_000_000);
+    Thread first = awaitThreads(1).iterator().next();
+    Thread last;
+    do {
+      each.getFirst().execute(() -> LockSupport.parkNanos(2 * Beat.REVIEW_NANOS));
+      var ranOn = new CompletableFuture<Thread>();
+      Runnable task = () -> ranOn.complete(Thread.currentThread());
+      boolean taken = each.getLast().submit(() -> ((Gatherer) each.getLast()).gather(task)).get();
+      last = taken ? ranOn.get() : first;
+    } while (last.equals(first));
+    assertThat(awaitThreads(1)).containsExactly(first);
   }
 
   private Set<Thread> awaitThreads(int count) throws InterruptedException {
