@@ -1101,7 +1101,7 @@ paths:
     post:
       operationId: ledgerPayment
       tags: [ledger]
-      summary: One payment.
+      summary: One payment by its transaction, or a page of those that have a reference.
       parameters:
         - $ref: "#/components/parameters/View"
         - $ref: "#/components/parameters/At"
@@ -1522,6 +1522,7 @@ components:
         amount: {type: integer, format: int64}
         currency: {type: string}
         message: {type: string}
+        reference: {type: string, minLength: 1, maxLength: 255}
     Hold:
       type: object
       required: [hold, from, to, amount, currency]
@@ -1533,6 +1534,7 @@ components:
         currency: {type: string}
         expires_at_ms: {type: integer, format: int64}
         message: {type: string}
+        reference: {type: string, minLength: 1, maxLength: 255}
         controller: {type: string}
     Capture:
       type: object
@@ -1542,6 +1544,7 @@ components:
         amount: {type: integer, format: int64}
         release_rest: {type: boolean}
         message: {type: string}
+        reference: {type: string, minLength: 1, maxLength: 255}
     Release:
       type: object
       required: [hold]
@@ -1560,6 +1563,7 @@ components:
         currency: {type: string}
         legs: {type: array, items: {$ref: "#/components/schemas/Leg"}}
         message: {type: string}
+        reference: {type: string, minLength: 1, maxLength: 255}
     NewAccount:
       type: object
       required: [account, currency, balance]
@@ -1665,11 +1669,13 @@ components:
         cursor: {$ref: "#/components/schemas/Bytes"}
     PaymentQuery:
       type: object
-      required: [txid]
+      description: Give `txid` or `reference`.
       properties:
         txid: {$ref: "#/components/schemas/TxId"}
         bank: {type: string}
         index: {type: integer}
+        reference: {type: string}
+        cursor: {$ref: "#/components/schemas/Bytes"}
     StatementQuery:
       type: object
       properties:
@@ -1728,6 +1734,7 @@ components:
         currency: {type: string}
         hold: {type: string}
         message: {type: string}
+        reference: {type: string}
         txid: {$ref: "#/components/schemas/TxId"}
     NettingShare:
       type: object
@@ -1738,6 +1745,7 @@ components:
         currency: {type: string}
         legs: {type: array, items: {$ref: "#/components/schemas/Leg"}}
         message: {type: string}
+        reference: {type: string}
         txid: {$ref: "#/components/schemas/TxId"}
     EndedHold:
       type: object
@@ -1781,6 +1789,7 @@ components:
         sender: {type: string}
         request_id: {type: string}
         message: {type: string}
+        reference: {type: string}
     Liquidity:
       type: object
       required: [bank, currency, frozen]
@@ -1938,9 +1947,30 @@ components:
         currency: {type: string}
         hold: {type: string}
         message: {type: string}
+        reference: {type: string}
         origin: {$ref: "#/components/schemas/Origin"}
         count: {type: integer}
+        payments: {type: array, description: The answer to a `reference`., items: {$ref: "#/components/schemas/PaymentMatch"}}
+        next: {$ref: "#/components/schemas/Bytes"}
+        more: {type: boolean}
+        given_up: {type: boolean}
         declined: {type: string}
+    PaymentMatch:
+      type: object
+      required: [txid, kind, currency, reference, origin]
+      properties:
+        txid: {$ref: "#/components/schemas/TxId"}
+        kind: {type: string, examples: [transfer, capture, netting]}
+        from: {type: string}
+        to: {type: string}
+        amount: {type: integer, format: int64}
+        currency: {type: string}
+        hold: {type: string}
+        party: {type: string}
+        legs: {type: array, items: {$ref: "#/components/schemas/Leg"}}
+        message: {type: string}
+        reference: {type: string}
+        origin: {$ref: "#/components/schemas/Origin"}
     PaymentsAnswer:
       type: object
       required: [result, declined, as_of, committed]

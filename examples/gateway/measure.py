@@ -1,6 +1,6 @@
 """Measures what one process pays a second through each interface, on a demo of its own.
 
-It fails unless every payment was made exactly once.
+It fails unless every payment was made exactly once. With --look-ups, it times those instead.
 """
 
 import argparse
@@ -11,12 +11,14 @@ import random
 import re
 import shlex
 import ssl
+import statistics
 import subprocess
 import sys
 import tempfile
 import time
 import uuid
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, redirect_stdout
 from pathlib import Path
 
@@ -113,11 +115,12 @@ def through_gateway(
     demo.require_paid_once()
 
 
-def straight_to_a_node(demo: Demo, count: int) -> None:
+def node_as(demo: Demo, identity: str) -> pay.Gateway:
+    """Stands in for the gateway, and asks one node with no failover."""
     certs = demo.folder / ".demo/certs"
     tls = ssl.create_default_context(cafile=certs / "ca.pem")
-    tls.load_cert_chain(certs / "alder.pem", certs / "alder.key")
-    url = json.loads((demo.folder / ".demo/cluster.json").read_text())["nodes"][1]["url"]
+    tls.load_cert_chain(certs / f"{identity}.pem", certs / f"{identity}.key")
+    url = json.loads((demo.folder / ".demo/cluster.json").read_text())["nodes"][:2][-1]["url"]
 
     class Node(pay.Gateway):
         def ask(self, path: str, body: bytes | None = None) -> pay.Json:
@@ -126,12 +129,16 @@ def straight_to_a_node(demo: Demo, count: int) -> None:
             with connection.getresponse() as response:
                 return json.load(response)
 
+    return Node(0, "")
+
+
+def straight_to_a_node(demo: Demo, count: int) -> None:
     with (
         open(demo.payments(count), "rb", buffering=pay.LIST_BYTES) as calls,
         timed("Python, straight to a node", count),
         redirect_stdout(io.StringIO()),
     ):
-        for _ in pay.pay_all(Node(0, ""), calls):
+        for _ in pay.pay_all(node_as(demo, "alder"), calls):
             pass
     demo.require_paid_once()
 
@@ -150,15 +157,55 @@ def rates(demo: Demo, count: int) -> None:
     through_gateway(demo, "Python, through a lost leader and gateway", python, count, faults)
 
 
+def look_ups(demo: Demo, count: int) -> None:
+    """Pays in batches of 1,000, each payment with its own reference, and then finds some."""
+    gateway = pay.Gateway(demo.port, (demo.folder / ".demo/certs/alder.token").read_text())
+    transfer = (
+        '{"procedure": "ledger.transfer", "arguments": {"from": "alder/ops", "to": "%s",'
+        ' "amount": 1, "currency": "EUR", "reference": "%036x"}}'
+    )
+
+    def pay_from(first: int) -> None:
+        calls = ",".join(
+            transfer % (PAYEES[n % len(PAYEES)], n) for n in range(first, first + 1000)
+        )
+        line = f'{{"request_id": "{first}", "procedure": "ledger.batch", "arguments": '
+        line += f'{{"calls": [{calls}]}}}}'
+        gateway.pay([pay.Call(line.encode(), {"request_id": first})])
+
+    with (
+        timed("Paid in batches", count),
+        redirect_stdout(io.StringIO()),
+        ThreadPoolExecutor(32) as threads,
+    ):
+        demo.paid += 1000 * len(list(threads.map(pay_from, range(0, count, 1000))))
+    demo.require_paid_once()
+    with timed("  the index follows", count):
+        while gateway.ask("query/ledger.payment", b'{"reference": "none"}')["result"]["more"]:
+            time.sleep(1)
+    demo.run("cert issue auditor --role auditor")
+    for name, reader in (("The payer", gateway), ("An auditor", node_as(demo, "auditor"))):
+        millis = []
+        for n in random.sample(range(count), 500):
+            start = time.monotonic()
+            page = reader.ask("query/ledger.payment", b'{"reference": "%036x"}' % n)["result"]
+            millis.append(1000 * (time.monotonic() - start))
+            if [each["to"] for each in page["payments"]] != [PAYEES[n % len(PAYEES)]]:
+                sys.exit(f"reference {n} gave {page}")
+        first, middle, last = millis[0], statistics.median(millis), max(millis[1:])
+        print(f"{name} looks up in {middle:.1f} ms; first {first:.0f}, slowest other {last:.0f}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--payments", type=int, default=500_000, help="for each interface")
     parser.add_argument("--nodes", type=int, default=7)
     parser.add_argument("--port", type=int, default=7390, help="the first of those that it uses")
+    parser.add_argument("--look-ups", action="store_true", help="among so many payments")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, ExitStack() as running:
         demo = Demo(Path(folder), options.nodes, options.port, running)
-        rates(demo, options.payments)
+        (look_ups if options.look_ups else rates)(demo, options.payments)
 
 
 if __name__ == "__main__":

@@ -90,9 +90,12 @@ def read_row(encoded: bytes, seqno: int | None = None) -> Json:
         return read_row(value.read(), original) | held_at
     row = {"txid": f"{term}.{seqno or int.from_bytes(key[-10:-2], 'big')}", "table": table.decode()}
     row["key"] = key.hex()
-    if table in RECORDS and value.read(1) == b"\2":
+    if table in RECORDS and (form := value.read(1)) in (b"\2", b"\4"):
         banks = [bank.decode() for bank in key.split(b"\xff")[0].split(b"/")]
-        return row | read_origin(banks[0], value) | RECORDS[table](banks, value)
+        row |= read_origin(banks[0], value)
+        if form == b"\4":
+            row["reference"] = read_name(value)
+        return row | RECORDS[table](banks, value)
     return row | {"value": value.getvalue().hex()}
 
 

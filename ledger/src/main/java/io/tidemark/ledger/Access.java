@@ -130,15 +130,17 @@ final class Access {
    */
   static Predicate<String> grantedAccounts(Transaction tx, Bytes prefix, String... banks) {
     Principal caller = tx.caller();
-    if (caller.role() != Role.MEMBER
-        || Stream.of(banks)
-            .allMatch(
-                bank ->
-                    onAccounts(tx.rights(), bank, caller.name(), 1).isEmpty()
-                        || tx.rights().isRevoked(bank))) {
+    if (Stream.of(banks).noneMatch(bank -> readsSomeAccount(tx, bank))) {
       throw forbidden(tx, "read under " + prefix);
     }
     return account -> granted(Level.READ, caller, Keys.bankOf(account), account, tx);
+  }
+
+  /** Whether the caller has a grant on any single account of the bank. */
+  static boolean readsSomeAccount(Transaction tx, String bank) {
+    return tx.caller().role() == Role.MEMBER
+        && !onAccounts(tx.rights(), bank, tx.caller().name(), 1).isEmpty()
+        && !tx.rights().isRevoked(bank);
   }
 
   /** The sequence number of the caller's grant on this one account; the greatest if it has none. */

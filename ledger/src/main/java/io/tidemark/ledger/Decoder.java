@@ -31,6 +31,16 @@ final class Decoder {
     return new String(bytes, position - length, length, US_ASCII);
   }
 
+  /** What follows a record's origin: its reference, if its format has one. */
+  @Nullable String reference() {
+    return bytes[0] == Encoder.REFERENCED_FORMAT ? bytes().asUtf8() : null;
+  }
+
+  /** Passes over that, and returns where its length stands, or -1. */
+  int skipReference() {
+    return bytes[0] == Encoder.REFERENCED_FORMAT ? skipName() : -1;
+  }
+
   /** Passes over a name or bytes, and returns where their length stands. */
   int skipName() {
     int start = position;

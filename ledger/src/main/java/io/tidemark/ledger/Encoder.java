@@ -13,6 +13,9 @@ final class Encoder {
   /** The format of a record whose value starts with its {@link Origin}. */
   static final byte RECORD_FORMAT = 2;
 
+  /** The same with a reference after the origin. Release 0.4.0 cannot read it. */
+  static final byte REFERENCED_FORMAT = 4;
+
   private byte[] bytes = new byte[64];
   private int size;
 

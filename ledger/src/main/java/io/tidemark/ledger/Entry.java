@@ -28,7 +28,8 @@ public record Entry(
     long atMs,
     String sender,
     @Nullable String requestId,
-    @Nullable String message) {
+    @Nullable String message,
+    @Nullable String reference) {
 
   private static final String OPENING = "opening";
 
@@ -36,19 +37,48 @@ public record Entry(
   public static final List<Table> TABLES =
       List.of(Tables.PAYMENTS, Tables.NETTINGS, Tables.FUNDINGS);
 
+  /** One that has no reference. */
+  public Entry(
+      TxId txid,
+      String account,
+      long amount,
+      @Nullable Long balance,
+      String currency,
+      String kind,
+      @Nullable String counterparty,
+      long atMs,
+      String sender,
+      @Nullable String requestId,
+      @Nullable String message) {
+    this(
+        txid,
+        account,
+        amount,
+        balance,
+        currency,
+        kind,
+        counterparty,
+        atMs,
+        sender,
+        requestId,
+        message,
+        null);
+  }
+
   /** The entries in a row of one of the {@link #TABLES}. */
   static List<Entry> in(Table table, Row row) {
     if (table.equals(Tables.PAYMENTS)) {
       Payment paid = Payment.decode(row.key(), row.value());
-      String kind = paid.hold() == null ? "transfer" : "capture";
-      var shared = new Shared(row.version(), paid.origin(), paid.currency(), kind);
+      var shared =
+          new Shared(row.version(), paid.origin(), paid.currency(), paid.kind(), paid.reference());
       return List.of(
           shared.entry(paid.from(), -paid.amount(), paid.to(), paid.message()),
           shared.entry(paid.to(), paid.amount(), paid.from(), paid.message()));
     }
     if (table.equals(Tables.NETTINGS)) {
       NettingShare share = NettingShare.decode(row.key(), row.value());
-      var shared = new Shared(row.version(), share.origin(), share.currency(), "netting");
+      var shared =
+          new Shared(row.version(), share.origin(), share.currency(), "netting", share.reference());
       return share.legs().stream()
           .map(leg -> shared.entry(leg.account(), leg.amount(), null, share.message()))
           .toList();
@@ -59,7 +89,8 @@ public record Entry(
             row.version(),
             funding.origin(),
             funding.currency(),
-            funding.opening() ? OPENING : "funding");
+            funding.opening() ? OPENING : "funding",
+            null);
     return List.of(shared.entry(funding.account(), funding.amount(), null, funding.reference()));
   }
 
@@ -79,11 +110,13 @@ public record Entry(
         atMs,
         sender,
         requestId,
-        message);
+        message,
+        reference);
   }
 
   /** What all the entries of one row have in common. */
-  private record Shared(TxId txid, Origin origin, String currency, String kind) {
+  private record Shared(
+      TxId txid, Origin origin, String currency, String kind, @Nullable String reference) {
     Entry entry(String account, long amount, @Nullable String other, @Nullable String message) {
       return new Entry(
           txid,
@@ -96,7 +129,8 @@ public record Entry(
           origin.atMs(),
           origin.sender(),
           origin.requestId(),
-          message);
+          message,
+          reference);
     }
   }
 }

@@ -9,7 +9,8 @@ import io.tidemark.api.procedure.Table;
 
 /**
  * Indexes each {@link Entry} for statements. It is listed under its account's name, and added to
- * the sum under its bank's {@link #bankKey}.
+ * the sum under its bank's {@link #bankKey}. A row that has a reference is also listed under its
+ * {@link References} keys. No row of an earlier release has one, so their indexes stay right.
  */
 final class EntryIndexer implements RecordIndexer {
   /** {@code BANK,CURRENCY}. No account's name has a comma. */
@@ -45,6 +46,7 @@ final class EntryIndexer implements RecordIndexer {
     postings.date(in.number());
     in.skipName(); // The sender.
     in.skipName(); // The request's ID.
+    int reference = in.skipReference();
     int from = in.skipName();
     int to = in.skipName();
     long amount = in.number();
@@ -60,6 +62,12 @@ final class EntryIndexer implements RecordIndexer {
     postings.list(join(key, payee, end, '/', names, to), amount);
     postings.add(join(key, 0, payee, ',', names, currency), -amount);
     postings.add(join(key, payee, end, ',', names, currency), amount);
+    if (reference >= 0) {
+      long hash = hashAt(names, reference);
+      postings.list(References.tableKey(Tables.PAYMENTS, hash), 0);
+      postings.list(References.bankKey(key, 0, payee, hash), 0);
+      postings.list(References.bankKey(key, payee, end, hash), 0);
+    }
   }
 
   /** Likewise for a {@link NettingShare}. */
@@ -70,6 +78,13 @@ final class EntryIndexer implements RecordIndexer {
     in.skipName(); // The request's ID.
     int end = key.length - RecordKey.STAMP_BYTES;
     byte[] names = value.array();
+    int reference = in.skipReference();
+    if (reference >= 0) {
+      long hash = hashAt(names, reference);
+      postings.date(date);
+      postings.list(References.tableKey(Tables.NETTINGS, hash), 0);
+      postings.list(References.bankKey(key, 0, end, hash), 0);
+    }
     Bytes bank = join(key, 0, end, ',', names, in.skipName());
     for (long legs = in.number(); legs > 0; legs--) {
       Bytes account = join(key, 0, end, '/', names, in.skipName());
@@ -78,6 +93,10 @@ final class EntryIndexer implements RecordIndexer {
       postings.list(account, amount);
       postings.add(bank, amount);
     }
+  }
+
+  private static long hashAt(byte[] value, int reference) {
+    return References.hash(value, reference + 1, Byte.toUnsignedInt(value[reference]));
   }
 
   /** A {@code BANK/} of the key with another separator, and the name at a place in the value. */

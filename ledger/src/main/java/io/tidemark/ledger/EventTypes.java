@@ -57,7 +57,8 @@ final class EventTypes {
         by.atMs(),
         by.sender(),
         by.requestId(),
-        by.requestIdBase64());
+        by.requestIdBase64(),
+        paid.reference());
   }
 
   private static Netted netted(RowChange row) {
@@ -71,7 +72,8 @@ final class EventTypes {
         by.atMs(),
         by.sender(),
         by.requestId(),
-        by.requestIdBase64());
+        by.requestIdBase64(),
+        share.reference());
   }
 
   /** The delete of a hold makes no event, as the record of how it ended does. */
@@ -93,7 +95,8 @@ final class EventTypes {
         hold.expiresAtMs(),
         hold.message(),
         hold.controller(),
-        row.atMs());
+        row.atMs(),
+        hold.reference());
   }
 
   private static HoldEnded holdEnded(RowChange row) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param message goes with each capture that brings none of its own
  * @param controller {@code app:NAME} if only that application's procedures may capture or release
  *     the hold until it expires; null if its payer and payee may
+ * @param reference goes with each capture that brings none of its own
  */
 public record Hold(
     String hold,
@@ -25,10 +26,14 @@ public record Hold(
     String currency,
     @RefusesNull @Nullable Long expiresAtMs,
     @Nullable String message,
-    @RefusesNull @Nullable String controller) {
+    @RefusesNull @Nullable String controller,
+    @Nullable String reference) {
 
   /** The format of a row that has a controller. Release 0.2.0 cannot read it. */
   private static final byte CONTROLLED_FORMAT = 3;
+
+  /** The format of one that has a reference, after a controller that may be empty. */
+  private static final byte REFERENCED_FORMAT = Encoder.REFERENCED_FORMAT;
 
   public Hold {
     if (controller != null) {
@@ -44,6 +49,20 @@ public record Hold(
       throw TidemarkException.badRequest(
           "hold must start with the payer's bank, " + Keys.bankOf(from) + "/");
     }
+    References.require(reference);
+  }
+
+  /** One that has no reference. */
+  public Hold(
+      String hold,
+      String from,
+      String to,
+      long amount,
+      String currency,
+      @Nullable Long expiresAtMs,
+      @Nullable String message,
+      @Nullable String controller) {
+    this(hold, from, to, amount, currency, expiresAtMs, message, controller, null);
   }
 
   /** A hold with no controller. */
@@ -61,35 +80,54 @@ public record Hold(
   /** Reads a row of {@link Tables#HOLDS}. */
   public static Hold decode(Bytes key, Bytes value) {
     String hold = key.asUtf8();
-    boolean isControlled = value.byteAt(0) == CONTROLLED_FORMAT;
-    Decoder in = new Decoder(value, isControlled ? CONTROLLED_FORMAT : Encoder.FORMAT);
+    byte format = value.byteAt(0);
+    boolean hasController = format == CONTROLLED_FORMAT || format == REFERENCED_FORMAT;
+    Decoder in = new Decoder(value, hasController ? format : Encoder.FORMAT);
     String from = Keys.bankOf(hold) + '/' + in.name();
     String to = in.name();
     long amount = in.number();
     String currency = in.name();
     long expiresAtMs = in.number();
-    String controller = isControlled ? in.name() : null;
+    String controller = hasController ? in.name() : "";
+    String reference = in.reference();
     Long expiry = expiresAtMs == 0 ? null : expiresAtMs;
-    return new Hold(hold, from, to, amount, currency, expiry, in.rest(), controller);
+    return new Hold(
+        hold,
+        from,
+        to,
+        amount,
+        currency,
+        expiry,
+        in.rest(),
+        controller.isEmpty() ? null : controller,
+        reference);
   }
 
   Bytes encode() {
+    byte format =
+        reference != null
+            ? REFERENCED_FORMAT
+            : controller != null ? CONTROLLED_FORMAT : Encoder.FORMAT;
     Encoder row =
-        new Encoder(controller == null ? Encoder.FORMAT : CONTROLLED_FORMAT)
+        new Encoder(format)
             .localPart(from)
             .name(to)
             .number(amount)
             .name(currency)
             .number(expiresAtMs == null ? 0 : expiresAtMs);
-    return (controller == null ? row : row.name(controller)).finish(message);
+    if (format != Encoder.FORMAT) {
+      row = row.name(controller == null ? "" : controller);
+    }
+    return (reference == null ? row : row.bytes(Bytes.utf8(reference))).finish(message);
   }
 
   Hold less(long captured) {
-    return new Hold(hold, from, to, amount - captured, currency, expiresAtMs, message, controller);
+    return new Hold(
+        hold, from, to, amount - captured, currency, expiresAtMs, message, controller, reference);
   }
 
   Hold withoutMessage() {
-    return new Hold(hold, from, to, amount, currency, expiresAtMs, null, controller);
+    return new Hold(hold, from, to, amount, currency, expiresAtMs, null, controller, reference);
   }
 
   /** Whether the hold has a controller, and one of its procedures has called the ledger. */

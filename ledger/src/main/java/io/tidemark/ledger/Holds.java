@@ -33,7 +33,9 @@ final class Holds {
     if (hold.controller() != null) {
       Applications.requireActive(tx, hold.controller());
     }
-    requireRulesAllow(tx, Rules.in(tx), Kind.HOLD, hold, hold.amount(), hold.message());
+    requireRulesAllow(
+        tx, Rules.in(tx), Kind.HOLD, hold, hold.amount(), hold.message(), hold.reference());
+    References.requireStorable(tx, hold.reference());
     Bytes key = Bytes.utf8(hold.hold());
     // A name stays taken, or a late capture of the old hold would be paid from the new one.
     if (tx.get(Tables.HOLDS, key) != null
@@ -71,8 +73,9 @@ final class Holds {
       throw Declines.EXCEEDS_HOLD;
     }
     String message = capture.message() != null ? capture.message() : hold.message();
+    String reference = capture.reference() != null ? capture.reference() : hold.reference();
     Rules rules = Rules.in(tx);
-    requireRulesAllow(tx, rules, Kind.CAPTURE, hold, amount, message);
+    requireRulesAllow(tx, rules, Kind.CAPTURE, hold, amount, message, reference);
     // A policy may call the ledger. Paying from a hold that it has ended would make money.
     if (rules.policy() != null && !hold.equals(find(tx, Tables.HOLDS, hold.hold(), true))) {
       throw new TidemarkException(
@@ -80,7 +83,9 @@ final class Holds {
           "the ledger's policy changed the hold that it was asked about");
     }
     Settlement.pay(
-        tx, new Transfer(hold.from(), hold.to(), amount, hold.currency(), message), hold.hold());
+        tx,
+        new Transfer(hold.from(), hold.to(), amount, hold.currency(), message, reference),
+        hold.hold());
     if (amount == hold.amount() || Objects.equals(capture.releaseRest(), true)) {
       close(tx, hold, hold.amount() - amount, How.CAPTURED);
     } else {
@@ -170,9 +175,15 @@ final class Holds {
   }
 
   private static void requireRulesAllow(
-      Transaction tx, Rules rules, Kind kind, Hold hold, long amount, @Nullable String message) {
+      Transaction tx,
+      Rules rules,
+      Kind kind,
+      Hold hold,
+      long amount,
+      @Nullable String message,
+      @Nullable String reference) {
     rules.requireAllow(
-        tx, kind, hold.from(), hold.to(), amount, hold.currency(), hold.hold(), message);
+        tx, kind, hold.from(), hold.to(), amount, hold.currency(), hold.hold(), message, reference);
   }
 
   private static void close(Transaction tx, Hold hold, long returned, How how) {

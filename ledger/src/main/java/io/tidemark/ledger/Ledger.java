@@ -94,7 +94,10 @@ public final class Ledger implements Application {
   /** Reads only: takes {@link Cycles.PageQuery} and returns {@link Cycles.Page}. */
   public static final String CYCLES = "ledger.cycles";
 
-  /** Reads only: takes {@link PaymentLookUp.Query} and returns {@link PaymentLookUp.Found}. */
+  /**
+   * Reads only: takes {@link PaymentLookUp.Query} and returns {@link PaymentLookUp.Found}, or for a
+   * reference a {@link ReferenceSearch.Page}.
+   */
   public static final String PAYMENT = "ledger.payment";
 
   /** Reads only: takes {@link Queries.OfAccount} and returns {@link Queries.Statement}. */

@@ -44,9 +44,36 @@ public sealed interface LedgerEvent {
       long atMs,
       String sender,
       @Nullable String requestId,
-      @Nullable Bytes requestIdBase64)
+      @Nullable Bytes requestIdBase64,
+      @Nullable String reference)
       implements LedgerEvent {
     public static final String TYPE = "payment";
+
+    /** One that has no reference. */
+    public Paid(
+        String from,
+        String to,
+        long amount,
+        String currency,
+        @Nullable String hold,
+        @Nullable String message,
+        long atMs,
+        String sender,
+        @Nullable String requestId,
+        @Nullable Bytes requestIdBase64) {
+      this(
+          from,
+          to,
+          amount,
+          currency,
+          hold,
+          message,
+          atMs,
+          sender,
+          requestId,
+          requestIdBase64,
+          null);
+    }
   }
 
   /** Up to 64 of one bank's legs of a netting. If it has more, further events follow at once. */
@@ -58,9 +85,23 @@ public sealed interface LedgerEvent {
       long atMs,
       String sender,
       @Nullable String requestId,
-      @Nullable Bytes requestIdBase64)
+      @Nullable Bytes requestIdBase64,
+      @Nullable String reference)
       implements LedgerEvent {
     public static final String TYPE = "netting";
+
+    /** One that has no reference. */
+    public Netted(
+        String bank,
+        String currency,
+        List<Netting.Leg> legs,
+        @Nullable String message,
+        long atMs,
+        String sender,
+        @Nullable String requestId,
+        @Nullable Bytes requestIdBase64) {
+      this(bank, currency, legs, message, atMs, sender, requestId, requestIdBase64, null);
+    }
   }
 
   /**
@@ -77,9 +118,24 @@ public sealed interface LedgerEvent {
       @Nullable Long expiresAtMs,
       @Nullable String message,
       @Nullable String controller,
-      long atMs)
+      long atMs,
+      @Nullable String reference)
       implements LedgerEvent {
     public static final String TYPE = "hold";
+
+    /** One that has no reference. */
+    public Held(
+        String hold,
+        String from,
+        String to,
+        long amount,
+        String currency,
+        @Nullable Long expiresAtMs,
+        @Nullable String message,
+        @Nullable String controller,
+        long atMs) {
+      this(hold, from, to, amount, currency, expiresAtMs, message, controller, atMs, null);
+    }
   }
 
   /**

@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Debits and credits that sum to zero and take effect together or not at all. An account may have
  * several legs, and needs funds only for their sum.
+ *
+ * @param reference as in a {@link Transfer}. Every party has it
  */
-public record Netting(String currency, List<Leg> legs, @Nullable String message) {
+public record Netting(
+    String currency, List<Leg> legs, @Nullable String message, @Nullable String reference) {
   public static final int MAX_LEGS = 10_000;
 
   public Netting {
@@ -18,6 +21,12 @@ public record Netting(String currency, List<Leg> legs, @Nullable String message)
     legs = Require.items("legs", legs, MAX_LEGS);
     Require.text("message", message);
     requireBalanced(legs);
+    References.require(reference);
+  }
+
+  /** One that has no reference. */
+  public Netting(String currency, List<Leg> legs, @Nullable String message) {
+    this(currency, legs, message, null);
   }
 
   /** A credit to the account if the amount is positive, and a debit if it is negative. */

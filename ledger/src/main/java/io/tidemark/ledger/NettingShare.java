@@ -23,10 +23,24 @@ public record NettingShare(
     String currency,
     List<Netting.Leg> legs,
     @Nullable String message,
-    @Nullable TxId txid) {
+    @Nullable TxId txid,
+    @Nullable String reference) {
 
-  /** With the longest names and message, this many legs still fit in one result as JSON. */
+  /**
+   * With the longest names, message and reference, this many legs still fit in one result as JSON.
+   */
   private static final int ROW_LEGS = 64;
+
+  /** One that has no reference. */
+  public NettingShare(
+      Origin origin,
+      String party,
+      String currency,
+      List<Netting.Leg> legs,
+      @Nullable String message,
+      @Nullable TxId txid) {
+    this(origin, party, currency, legs, message, txid, null);
+  }
 
   /** Reads a row of {@link Tables#NETTINGS}. */
   public static NettingShare decode(Bytes key, Bytes value) {
@@ -37,12 +51,13 @@ public record NettingShare(
     String party = requireNonNull(Keys.segment(key, 0));
     Decoder in = Origin.decoder(value);
     Origin origin = Origin.decode(key, party.length() + 1, in);
+    String reference = in.reference();
     String currency = in.name();
     List<Netting.Leg> legs = new ArrayList<>();
     for (long left = in.number(); left > 0; left--) {
       legs.add(new Netting.Leg(party + '/' + in.name(), in.number()));
     }
-    return new NettingShare(origin, party, currency, List.copyOf(legs), in.rest(), txid);
+    return new NettingShare(origin, party, currency, List.copyOf(legs), in.rest(), txid, reference);
   }
 
   /**
@@ -52,11 +67,11 @@ public record NettingShare(
   static void append(
       Transaction tx,
       String party,
-      String currency,
+      Netting netting,
       List<Netting.Leg> legs,
       @Nullable String message) {
     for (int from = 0; from == 0 || from < legs.size(); from += ROW_LEGS) {
-      Bytes value = encode(tx, party, currency, rowOf(legs, from), message);
+      Bytes value = encode(tx, party, netting, rowOf(legs, from), message);
       Origin.append(tx, Tables.NETTINGS, Keys.bank(party), value);
     }
   }
@@ -70,7 +85,13 @@ public record NettingShare(
     for (int from = 0; from == 0 || from < legs.size(); from += ROW_LEGS) {
       parts.add(
           new NettingShare(
-              origin, party, currency, rowOf(legs, from), from == 0 ? message : null, txid));
+              origin,
+              party,
+              currency,
+              rowOf(legs, from),
+              from == 0 ? message : null,
+              txid,
+              reference));
     }
     return parts;
   }
@@ -82,10 +103,11 @@ public record NettingShare(
   private static Bytes encode(
       Transaction tx,
       String party,
-      String currency,
+      Netting netting,
       List<Netting.Leg> legs,
       @Nullable String message) {
-    Encoder out = Origin.encode(tx, party).name(currency).number(legs.size());
+    Encoder out =
+        Origin.encode(tx, party, netting.reference()).name(netting.currency()).number(legs.size());
     for (Netting.Leg leg : legs) {
       out = out.localPart(leg.account()).number(leg.amount());
     }

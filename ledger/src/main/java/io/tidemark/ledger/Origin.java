@@ -37,17 +37,38 @@ public record Origin(
 
   /** Starts the value of a record. The sender is left out if it is the key's first bank. */
   static Encoder encode(Transaction tx, String bank) {
-    String sender = tx.caller().name();
-    return new Encoder(Encoder.RECORD_FORMAT)
-        .blank(LedgerTime.DATE_BYTES)
-        .name(sender.equals(bank) ? "" : sender)
-        .bytes(RequestId.pack(tx.requestId()));
+    return encode(tx, bank, null);
   }
 
-  /** A decoder for the value of a record, in either format. */
+  /** The same for a payment or a netting, whose reference follows if it has one. */
+  static Encoder encode(Transaction tx, String bank, @Nullable String reference) {
+    References.requireStorable(tx, reference);
+    String sender = tx.caller().name();
+    Encoder out =
+        new Encoder(reference == null ? Encoder.RECORD_FORMAT : Encoder.REFERENCED_FORMAT)
+            .blank(LedgerTime.DATE_BYTES)
+            .name(sender.equals(bank) ? "" : sender)
+            .bytes(RequestId.pack(tx.requestId()));
+    return reference == null ? out : out.bytes(Bytes.utf8(reference));
+  }
+
+  /** A decoder for the value of a record, in any format. */
   static Decoder decoder(Bytes value) {
-    boolean first = value.byteAt(0) == Encoder.FORMAT;
-    return new Decoder(value, first ? Encoder.FORMAT : Encoder.RECORD_FORMAT);
+    byte format = value.byteAt(0);
+    boolean isOther = format == Encoder.FORMAT || format == Encoder.REFERENCED_FORMAT;
+    return new Decoder(value, isOther ? format : Encoder.RECORD_FORMAT);
+  }
+
+  /** The reference in the value of any record, without decoding the rest. */
+  static @Nullable Bytes referenceIn(Bytes value) {
+    if (value.byteAt(0) != Encoder.REFERENCED_FORMAT) {
+      return null;
+    }
+    Decoder in = decoder(value);
+    in.number();
+    in.skipName();
+    in.skipName();
+    return in.bytes();
   }
 
   /** Reads a record's origin, and leaves its {@link #decoder} at what follows. */

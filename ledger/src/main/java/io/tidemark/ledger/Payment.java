@@ -21,7 +21,21 @@ public record Payment(
     String currency,
     @Nullable String hold,
     @Nullable String message,
-    @Nullable TxId txid) {
+    @Nullable TxId txid,
+    @Nullable String reference) {
+
+  /** One that has no reference. */
+  public Payment(
+      Origin origin,
+      String from,
+      String to,
+      long amount,
+      String currency,
+      @Nullable String hold,
+      @Nullable String message,
+      @Nullable TxId txid) {
+    this(origin, from, to, amount, currency, hold, message, txid, null);
+  }
 
   /** Reads a row of {@link Tables#PAYMENTS}. */
   public static Payment decode(Bytes key, Bytes value) {
@@ -33,6 +47,7 @@ public record Payment(
     String payee = requireNonNull(Keys.segment(key, payer.length() + 1));
     Decoder in = Origin.decoder(value);
     Origin origin = Origin.decode(key, payer.length() + payee.length() + 2, in);
+    String reference = in.reference();
     String from = payer + '/' + in.name();
     String to = payee + '/' + in.name();
     long amount = in.number();
@@ -46,7 +61,18 @@ public record Payment(
         currency,
         hold.isEmpty() ? null : payer + '/' + hold,
         in.rest(),
-        txid);
+        txid,
+        reference);
+  }
+
+  /** As an {@link Entry} has it. */
+  String kind() {
+    return hold == null ? "transfer" : "capture";
+  }
+
+  /** Whether this is one of its two banks, or is null. */
+  boolean concerns(@Nullable String bank) {
+    return bank == null || bank.equals(Keys.bankOf(from)) || bank.equals(Keys.bankOf(to));
   }
 
   /** With only the fields of release 0.1.0, whose Java client refuses any other. */
@@ -59,7 +85,7 @@ public record Payment(
 
   /** Leaves out the banks, which the key names. */
   static Bytes encode(Transaction tx, Transfer paid, @Nullable String hold) {
-    return Origin.encode(tx, Keys.bankOf(paid.from()))
+    return Origin.encode(tx, Keys.bankOf(paid.from()), paid.reference())
         .localPart(paid.from())
         .localPart(paid.to())
         .number(paid.amount())

@@ -5,6 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.KeptRecord;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.RetiredRecord;
@@ -13,27 +14,39 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a payment by the ID of its transaction. */
+/** Finds a payment by the ID of its transaction, or payments by their reference. */
 public final class PaymentLookUp {
-  /** Each pair of banks that the payment could lie under costs a scan. */
+  /** In a call, each pair of banks that the payment could lie under costs a scan. */
   private static final int MOST_PAIRS = 2_500;
 
   private PaymentLookUp() {}
 
   /**
-   * Names a transaction.
+   * Names a transaction or a reference.
    *
-   * @param bank one of the payment's two banks. Only a caller who reads very many must give it, or
-   *     one who has a grant on a single account
+   * @param bank one of the payment's two banks. A caller who has a grant on a single account must
+   *     give it, and so must one who reads very many banks and asks with a call
    * @param index which of a batch's payments, from 0, among those that the caller may see
+   * @param cursor the {@code next} of a reference's page before
    */
-  public record Query(TxId txid, @Nullable String bank, @Nullable Integer index) {
+  public record Query(
+      @Nullable TxId txid,
+      @Nullable String bank,
+      @Nullable Integer index,
+      @Nullable String reference,
+      @Nullable Bytes cursor) {
+    public Query(TxId txid, @Nullable String bank, @Nullable Integer index) {
+      this(txid, bank, index, null, null);
+    }
+
     public Query {
-      Require.present("txid", txid);
+      References.require(reference);
+      if (reference == null ? txid == null || cursor != null : txid != null || index != null) {
+        throw TidemarkException.badRequest(
+            "give either txid, perhaps with index, or reference, perhaps with cursor");
+      }
       if (bank != null) {
         Require.name("bank", bank);
       }
@@ -57,37 +70,51 @@ public final class PaymentLookUp {
       @Nullable String hold,
       @Nullable String message,
       Origin origin,
-      int count) {}
+      int count,
+      @Nullable String reference) {
+
+    /** One that has no reference. */
+    public Found(
+        TxId txid,
+        String from,
+        String to,
+        long amount,
+        String currency,
+        @Nullable String hold,
+        @Nullable String message,
+        Origin origin,
+        int count) {
+      this(txid, from, to, amount, currency, hold, message, origin, count, null);
+    }
+  }
+
+  static Object find(Transaction tx, Query query) {
+    return query.reference() != null
+        ? ReferenceSearch.page(tx, query.reference(), query.bank(), query.cursor())
+        : find(tx, Require.present("txid", query.txid()), query);
+  }
 
   /** To a stranger, a payment that exists looks like one that does not. */
-  static Found find(Transaction tx, Query query) {
-    TxId id = query.txid();
+  private static Found find(Transaction tx, TxId id, Query query) {
     tx.requireReached(id);
     TxId retired = tx.retired().through();
-    List<RecordOwner> pairs = pairs(tx, query);
-    List<Row> rows = new ArrayList<>();
-    if (id.seqno() > retired.seqno()) {
-      for (RecordOwner pair : pairs) {
-        var ofTransaction = RecordKey.between(pair.key(), id.seqno() - 1, id.seqno());
-        rows.addAll(tx.scan(Tables.PAYMENTS, ofTransaction, Integer.MAX_VALUE));
-      }
-    } else if (id.seqno() > 0) {
-      rows.addAll(retiredRows(tx, pairs, id.seqno()));
-    }
     List<Payment> visible =
-        rows.stream()
+        rowsOf(tx, id.seqno(), query).stream()
             .filter(row -> row.version().equals(id))
             .sorted(Comparator.comparingInt(row -> RecordKey.number(row.key())))
             .map(row -> Payment.decode(row.key(), row.value()))
+            .filter(paid -> paid.concerns(query.bank()))
             .filter(
                 paid -> Access.readsAccount(tx, paid.from()) || Access.readsAccount(tx, paid.to()))
             .toList();
     int index = Objects.requireNonNullElse(query.index(), 0);
     if (index >= visible.size()) {
-      if (visible.isEmpty() && retired.seqno() == 0) {
-        requireLaterThanFirstRelease(tx, pairs, id);
-      } else if (visible.isEmpty() && id.seqno() > 0 && id.seqno() <= retired.seqno()) {
-        requireNothingOfFirstRelease(tx, pairs, id);
+      LedgerTime.Start start = LedgerTime.start(tx);
+      boolean mayBeOld = visible.isEmpty() && (start == null || id.seqno() < start.seqno());
+      if (mayBeOld && retired.seqno() == 0) {
+        requireLaterThanFirstRelease(tx, pairs(tx, query), id);
+      } else if (mayBeOld && id.seqno() > 0 && id.seqno() <= retired.seqno()) {
+        requireNothingOfFirstRelease(tx, pairs(tx, query), id);
       }
       throw Declines.NO_SUCH_PAYMENT;
     }
@@ -101,15 +128,34 @@ public final class PaymentLookUp {
         paid.hold(),
         paid.message(),
         paid.origin(),
-        visible.size());
+        visible.size(),
+        paid.reference());
   }
 
-  private static List<Row> retiredRows(Transaction tx, List<RecordOwner> pairs, long seqno) {
-    Set<Bytes> owners = pairs.stream().map(RecordOwner::key).collect(Collectors.toSet());
-    return StatementEntries.archiveOf(tx).read(seqno - 1, seqno).rows().stream()
+  /** The payments under a sequence number, among them all that the caller may read. */
+  private static List<Row> rowsOf(Transaction tx, long seqno, Query query) {
+    KeptRecord kept = tx.keptRecord(Tables.PAYMENTS);
+    if (seqno == 0 || (kept != null && seqno > kept.version().seqno())) {
+      return List.of();
+    }
+    if (seqno <= tx.retired().through().seqno()) {
+      return paymentsIn(StatementEntries.archiveOf(tx).read(seqno - 1, seqno));
+    }
+    if (kept != null) {
+      return paymentsIn(kept.read(seqno - 1, seqno));
+    }
+    List<Row> rows = new ArrayList<>();
+    for (RecordOwner pair : pairs(tx, query)) {
+      var ofTransaction = RecordKey.between(pair.key(), seqno - 1, seqno);
+      rows.addAll(tx.scan(Tables.PAYMENTS, ofTransaction, Integer.MAX_VALUE));
+    }
+    return rows;
+  }
+
+  private static List<Row> paymentsIn(RetiredRecord.Part part) {
+    return part.rows().stream()
         .filter(appended -> appended.table().equals(Tables.PAYMENTS.name()))
         .map(RetiredRecord.Appended::row)
-        .filter(row -> owners.contains(RecordOwner.keyOf(row)))
         .toList();
   }
 
@@ -151,13 +197,10 @@ public final class PaymentLookUp {
   /** The same for a retired ID, where no later row is at hand to show that it is younger. */
   private static void requireNothingOfFirstRelease(
       Transaction tx, List<RecordOwner> pairs, TxId id) {
-    LedgerTime.Start start = LedgerTime.start(tx);
     RetiredRecord record = StatementEntries.archiveOf(tx);
-    if ((start == null || id.seqno() < start.seqno())
-        && pairs.stream()
-            .filter(pair -> Queries.reads(tx, Access.EITHER_BANK, pair.key()))
-            .anyMatch(
-                pair -> !record.scanKept(Tables.PAYMENTS, pair.firstFormatRows(), 1).isEmpty())) {
+    if (pairs.stream()
+        .filter(pair -> Queries.reads(tx, Access.EITHER_BANK, pair.key()))
+        .anyMatch(pair -> !record.scanKept(Tables.PAYMENTS, pair.firstFormatRows(), 1).isEmpty())) {
       throw mayBeOfFirstRelease(id);
     }
   }

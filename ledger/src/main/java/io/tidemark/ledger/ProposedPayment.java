@@ -18,7 +18,21 @@ public record ProposedPayment(
     String currency,
     @Nullable String hold,
     @Nullable String message,
-    @Nullable String application) {
+    @Nullable String application,
+    @Nullable String reference) {
+
+  /** One that has no reference. */
+  public ProposedPayment(
+      Kind kind,
+      String from,
+      String to,
+      long amount,
+      String currency,
+      @Nullable String hold,
+      @Nullable String message,
+      @Nullable String application) {
+    this(kind, from, to, amount, currency, hold, message, application, null);
+  }
 
   /** Which of the ledger's procedures makes the payment. */
   public enum Kind {

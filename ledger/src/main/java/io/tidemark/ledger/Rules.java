@@ -69,7 +69,8 @@ public record Rules(@Nullable String policy, @Nullable Cutoff cutoff) {
       long amount,
       String currency,
       @Nullable String hold,
-      @Nullable String message) {
+      @Nullable String message,
+      @Nullable String reference) {
     if (cutoff != null && cutoff.isInForce(tx)) {
       throw Declines.PAST_CUTOFF;
     }
@@ -82,7 +83,8 @@ public record Rules(@Nullable String policy, @Nullable Cutoff cutoff) {
       String application = tx.callingApplication();
       tx.call(
           policy,
-          new ProposedPayment(kind, from, to, amount, currency, hold, message, application));
+          new ProposedPayment(
+              kind, from, to, amount, currency, hold, message, application, reference));
     }
   }
 
@@ -111,7 +113,8 @@ public record Rules(@Nullable String policy, @Nullable Cutoff cutoff) {
             part,
             netting.currency(),
             null,
-            netting.message());
+            netting.message(),
+            netting.reference());
         owed -= part;
         unmatched -= part;
       }

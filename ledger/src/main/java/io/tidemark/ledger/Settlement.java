@@ -43,7 +43,8 @@ final class Settlement {
             transfer.amount(),
             transfer.currency(),
             null,
-            transfer.message());
+            transfer.message(),
+            transfer.reference());
     funds.add(tx, transfer.from(), transfer.currency(), -transfer.amount());
     pay(tx, transfer, null, funds);
   }
@@ -118,7 +119,7 @@ final class Settlement {
             addPosition(tx, party, netting.currency(), net);
           }
           boolean told = party.equals(sender) || !Access.actsForNetwork(tx);
-          NettingShare.append(tx, party, netting.currency(), legs, told ? netting.message() : null);
+          NettingShare.append(tx, party, netting, legs, told ? netting.message() : null);
         });
   }
 

@@ -1,11 +1,13 @@
 package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TxId;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The queries for one payment, and for the list of cycles. */
@@ -49,7 +51,44 @@ class LookUpTest extends LedgerFixture {
   }
 
   @Test
+  void aReferenceWaitsForTheLastUpgradeAndARowWithoutOneIsAsBefore() {
+    var legs = List.of(new Netting.Leg("a/1", -1), new Netting.Leg("b/1", 1));
+    hold("a/plain", 5, null);
+    Map<String, Object> calls =
+        Map.of(
+            Ledger.TRANSFER, new Transfer("a/1", "b/1", 1, "EUR", null, "r"),
+            Ledger.HOLD, new Hold("a/h", "a/1", "b/1", 1, "EUR", null, null, null, "r"),
+            Ledger.CAPTURE, new Capture("a/plain", 1L, null, null, "r"),
+            Ledger.NET, new Netting("EUR", legs, null, "r"));
+
+    store.isOnlyRelease = false;
+    calls.forEach((name, arguments) -> assertRefused(ErrorCode.UNAVAILABLE, A, name, arguments));
+    store.isOnlyRelease = true;
+    transfer(A, "a/1", "b/1", 10);
+    assertThat(store.rows(Tables.PAYMENTS).values())
+        .singleElement()
+        .returns(Encoder.RECORD_FORMAT, value -> value.byteAt(0));
+
+    calls.forEach((name, arguments) -> store.call(A, name, arguments));
+    assertThat((PaymentLookUp.Found) find(B, lastPaymentOfA(), null, null))
+        .returns("r", PaymentLookUp.Found::reference);
+  }
+
+  @Test
+  void aReferenceIsShortTextAndIsAskedForAloneInAQuery() {
+    for (String bad : List.of("", "\uD800", "é".repeat(128))) {
+      assertThatThrownBy(() -> new Transfer("a/1", "b/1", 1, "EUR", null, bad))
+          .hasMessageContaining("reference");
+    }
+    assertThatThrownBy(() -> new PaymentLookUp.Query(new TxId(1, 1), null, null, "r", null))
+        .hasMessageContaining("either");
+    var query = new PaymentLookUp.Query(null, null, null, "r", null);
+    assertRefused(ErrorCode.BAD_REQUEST, A, Ledger.PAYMENT, query);
+  }
+
+  @Test
   void aPaymentOfTheFirstReleaseIsNotSaidToBeAbsent() {
+    store.runEarlierRelease();
     var key = Origin.firstKeyAt(Keys.payments("a", "b"), 1);
     store.rows(Tables.PAYMENTS).put(key, new Encoder().finish(null));
 

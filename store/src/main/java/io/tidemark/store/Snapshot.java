@@ -16,6 +16,7 @@ import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.engine.AppendedRows;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.FilteredRows;
 import io.tidemark.store.engine.Revision;
@@ -384,7 +385,20 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
         : Optional.of(base.scanAppended(range, after, through));
   }
 
-  /** The same rows in commit order. Also empty unless the engine has them in that order. */
+  /**
+   * The start of that span, as {@link AppendedRows#read} gives it. Empty if none of it is drained.
+   */
+  public Optional<AppendedRows> drainedRows(long after, long through, long mostBytes) {
+    requireReadable();
+    return after >= baseSeqno
+        ? Optional.empty()
+        : Optional.of(AppendedRows.read(base, after, Math.min(through, baseSeqno), mostBytes));
+  }
+
+  /**
+   * The rows of {@link #drainedAppends} in commit order. Also empty unless the engine has them in
+   * that order.
+   */
   public Optional<Cursor> drainedAppendsInOrder(long after, long through) {
     requireReadable();
     return through > baseSeqno ? Optional.empty() : base.scanInCommitOrder(after, through);

@@ -79,6 +79,14 @@ public interface Transaction extends Reader {
   }
 
   /**
+   * The rows of the application that declares a record table, in commit order. It is null unless
+   * this is a query.
+   */
+  default @Nullable KeptRecord keptRecord(Table table) {
+    return null;
+  }
+
+  /**
    * The retired rows of the application that declares a record table. It is null unless this is a
    * query on a node with an archive. Ask only once you need them, since the query then starts again
    * on a thread that may wait.

@@ -29,7 +29,8 @@ final class StatementPrinter {
           "currency",
           "sender",
           "request_id",
-          "message");
+          "message",
+          "reference");
 
   private final PrintWriter out;
   private final boolean ofAccount;
@@ -84,7 +85,8 @@ final class StatementPrinter {
           entry.currency(),
           text(entry.sender()),
           text(entry.requestId()),
-          text(entry.message()));
+          text(entry.message()),
+          text(entry.reference()));
     }
   }
 
@@ -102,7 +104,8 @@ final class StatementPrinter {
 
   private void totals(String kind, Map<String, Long> amounts) {
     if (!json) {
-      amounts.forEach((currency, sum) -> line("", "", kind, "", "", "", sum, currency, "", "", ""));
+      amounts.forEach(
+          (currency, sum) -> line("", "", kind, "", "", "", sum, currency, "", "", "", ""));
     }
   }
 
@@ -125,7 +128,7 @@ final class StatementPrinter {
       out.println(CSVFormat.DEFAULT.format(shown));
     } else {
       out.println(
-          "%-12s  %-24s  %-8s  %-20s  %-20s  %14s  %14s  %-8s  %-12s  %-36s  %s"
+          "%-12s  %-24s  %-8s  %-20s  %-20s  %14s  %14s  %-8s  %-12s  %-36s  %-20s  %s"
               .formatted(shown)
               .stripTrailing());
     }

@@ -145,7 +145,7 @@ final class VerifyCommand implements Callable<Integer> {
                   paid.currency(),
                   paid.from(),
                   paid.to(),
-                  about(paid.origin(), paid.message()));
+                  referenced(paid.reference()) + about(paid.origin(), paid.message()));
       case NettingShare share ->
           "the share of %s in a netting in %s (minor units): %s%s"
               .formatted(
@@ -154,7 +154,7 @@ final class VerifyCommand implements Callable<Integer> {
                   share.legs().stream()
                       .map(leg -> "%s %+d".formatted(leg.account(), leg.amount()))
                       .toList(),
-                  about(share.origin(), share.message()));
+                  referenced(share.reference()) + about(share.origin(), share.message()));
       case EndedHold ended ->
           "the end of the hold %s: %s, with %d (minor units) returned%s"
               .formatted(
@@ -168,6 +168,10 @@ final class VerifyCommand implements Callable<Integer> {
   }
 
   /** A bank's own text is quoted, so that it cannot pass for a part of the verdict. */
+  private static String referenced(@Nullable String reference) {
+    return reference == null ? "" : ", reference " + Json.write(reference).asUtf8();
+  }
+
   private static String about(Origin origin, @Nullable String message) {
     return ", at "
         + Instant.ofEpochMilli(origin.atMs())

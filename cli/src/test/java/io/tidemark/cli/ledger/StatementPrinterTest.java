@@ -76,11 +76,23 @@ class StatementPrinterTest {
     new StatementPrinter(new PrintWriter(text), false, true, false)
         .entry(
             new Entry(
-                new TxId(2, 190), name, 3, null, "EUR", "transfer", name, 0, name, name, null));
+                new TxId(2, 190),
+                name,
+                3,
+                null,
+                "EUR",
+                "transfer",
+                name,
+                0,
+                name,
+                name,
+                null,
+                name));
 
     assertThat(text.toString().lines())
         .last()
         .isEqualTo(
-            "'2.190,1970-01-01T00:00:00Z,transfer,%1$s,%1$s,3,,EUR,%1$s,%1$s,".formatted(cell));
+            "'2.190,1970-01-01T00:00:00Z,transfer,%1$s,%1$s,3,,EUR,%1$s,%1$s,,%1$s"
+                .formatted(cell));
   }
 }

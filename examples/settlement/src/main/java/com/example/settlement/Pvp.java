@@ -94,7 +94,8 @@ public final class Pvp implements Application {
         sold.currency(),
         deal.expiresAtMs(),
         terms,
-        "app:pvp");
+        "app:pvp",
+        sold.reference());
   }
 
   private static void requirePayer(Transaction tx, Transfer leg) {

@@ -16,6 +16,7 @@ import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.KeptRecord;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
@@ -33,6 +34,7 @@ import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.StackRoom;
+import io.tidemark.store.posting.KeptReader;
 import io.tidemark.store.rights.KeyCheck;
 import io.tidemark.store.rights.RuleReader;
 import io.tidemark.store.txn.Operation;
@@ -252,12 +254,21 @@ final class TransactionContext implements StoredTransaction {
   /** A call gets none, so that its stored result does not depend on the node that ran it. */
   @Override
   public @Nullable RecordIndex recordIndex(Table table) {
+    Application owner = ownerForQuery(table);
+    return owner == null ? null : options.recordIndexes().find(owner, snapshot);
+  }
+
+  @Override
+  public @Nullable KeptRecord keptRecord(Table table) {
+    Application owner = ownerForQuery(table);
+    return owner == null ? null : new KeptReader(owner, snapshot);
+  }
+
+  private @Nullable Application ownerForQuery(Table table) {
     requireUsable();
-    Application owner =
-        time.hasOwnVersion() ? catalog().applicationOf(table.name()).orElse(null) : null;
-    return owner == null || hasCheckedKeys(table)
-        ? null
-        : options.recordIndexes().find(owner, snapshot);
+    return time.hasOwnVersion() && !hasCheckedKeys(table)
+        ? catalog().applicationOf(table.name()).orElse(null)
+        : null;
   }
 
   @Override

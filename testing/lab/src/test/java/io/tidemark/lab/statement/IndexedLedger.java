@@ -56,6 +56,9 @@ final class IndexedLedger
   /** How long each of those reads takes. */
   Duration archiveDelay = Duration.ZERO;
 
+  /** How far the archive says that it has given rows up. */
+  long givenUpSeqno;
+
   private final Catalog catalog = Catalog.of(List.of(new Ledger()));
   private final Engine engine;
   private final Path folder;
@@ -150,12 +153,17 @@ final class IndexedLedger
   }
 
   Bytes query(String procedure, Object arguments, TxId version, boolean withIndex) {
+    return query(AUDITOR, procedure, arguments, version, withIndex);
+  }
+
+  Bytes query(
+      Principal caller, String procedure, Object arguments, TxId version, boolean withIndex) {
     var runs = new RetiredRuns(withIndex ? folder : folder.resolve("none"));
     try (Snapshot snapshot = store.snapshotAt(version);
         var retired = new RetiredReader(new Ledger(), snapshot, runs, this, () -> nanos)) {
       var call = new Operation.Call(procedure, Json.write(arguments));
       return (withIndex ? indexed : scanning)
-          .query(snapshot, snapshot, AUDITOR, call, (_, _) -> retired)
+          .query(snapshot, snapshot, caller, call, (_, _) -> retired)
           .json();
     }
   }
@@ -184,7 +192,7 @@ final class IndexedLedger
 
   @Override
   public long givenUpBefore(long millis) {
-    return 0;
+    return givenUpSeqno;
   }
 
   /** On disk it dates its batches, so that their rows go to the record's files. */

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class GatewayIT {
   private static final String PAYMENT =
-      "{\"from\": \"gate/a\", \"to\": \"gate/b\", \"amount\": %s, \"currency\": \"EUR\"}";
+      "{\"from\": \"gate/a\", \"to\": \"gate/b\", \"amount\": %s, \"currency\": \"EUR\", \"reference\": \"r\"}";
 
   private final HttpClient http = HttpClient.newHttpClient();
   private Rig rig;
@@ -100,6 +100,7 @@ class GatewayIT {
             "POST /v1/query/ledger.account?numbers=strings&at="
                 + put
                 + " {\"account\": \"gate/b\"}",
+            "POST /v1/query/ledger.payment?at=" + put + " {\"reference\": \"r\"}",
             "GET /v1/none/events",
             "GET /v1/none")) {
       String[] words = (request + " ").split(" ", 3);
@@ -120,6 +121,7 @@ class GatewayIT {
     assertThat(page.at("/events/0"))
         .isInstanceOf(ObjectNode.class)
         .isEqualTo(nodes.at("/events/0"));
+    assertThat(page.at("/events/0/reference").asText()).isEqualTo("r");
     try (Stream<String> lines =
         send("GET", "/v1/ledger/events?after=" + txid, "", BodyHandlers.ofLines()).body()) {
       String later = pay("streamed").ok().text("txid");

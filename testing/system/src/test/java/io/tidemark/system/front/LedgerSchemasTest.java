@@ -16,6 +16,7 @@ import io.tidemark.ledger.Liquidity;
 import io.tidemark.ledger.Netting;
 import io.tidemark.ledger.PaymentLookUp;
 import io.tidemark.ledger.Queries;
+import io.tidemark.ledger.ReferenceSearch;
 import io.tidemark.ledger.Rules;
 import io.tidemark.ledger.Statements;
 import java.io.IOException;
@@ -75,6 +76,12 @@ class LedgerSchemasTest {
         assertDescribes(result, Json.MAPPER.constructType(RESULTS.get(name)), name + "'s result");
       }
     }
+  }
+
+  @Test
+  void soHasTheSearchByReference() {
+    JavaType page = Json.MAPPER.constructType(ReferenceSearch.Page.class);
+    assertDescribes(description.at("/components/schemas/PaymentResult"), page, "a page");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
@@ -12,6 +13,7 @@ import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.lab.cluster.Ports;
+import io.tidemark.ledger.Transfer;
 import io.tidemark.log.Membership;
 import io.tidemark.system.operate.Shell;
 import io.tidemark.system.operate.TakeOver;
@@ -42,6 +44,12 @@ class RollingUpgradeIT {
 
   /** The command of this build. */
   private static final String CURRENT = "tidemark";
+
+  /** It is declined at best, and so leaves the recorded traffic's books alone. */
+  private static final String REFERENCED =
+      "tidemark call --dir prod --as north ledger.transfer '%s'"
+          .formatted(
+              Json.write(new Transfer("north/0", "north/none", 1, "EUR", null, "r")).asUtf8());
 
   /** The command of the previous release. */
   private String previous;
@@ -112,6 +120,8 @@ class RollingUpgradeIT {
     cluster.reinstall(FIRST, CURRENT);
     traffic.awaitProgress();
     leadBy(FIRST, cluster, traffic);
+    shell.failsInTheEnd(
+        REFERENCED + " --node " + FIRST + " --timeout", "once every node is upgraded");
     cluster.reinstall(SECOND, CURRENT);
     traffic.awaitProgress();
 
@@ -149,6 +159,7 @@ class RollingUpgradeIT {
 
     cluster.reinstall(LAST, CURRENT);
     Await.until("the mark", Duration.ofMinutes(2), () -> cluster.logs().contains(MARK));
+    shell.eventually(REFERENCED, "no_such_account");
     traffic.awaitProgress();
 
     List<String> histories =

@@ -289,7 +289,7 @@ class OperatorDayIT {
             header -> assertThat(header).startsWith("txid,time,kind,"),
             opening -> assertThat(opening).contains(",opening,,,,99,EUR"),
             entry ->
-                assertThat(entry).contains(",teller/1,client/1,-9,90,EUR,").endsWith("'=cmd()"),
+                assertThat(entry).contains(",teller/1,client/1,-9,90,EUR,").endsWith("'=cmd(),"),
             closing -> assertThat(closing).contains(",closing,,,,90,EUR"));
     assertThat(printed("ledger", "statement", "client", "--cycle=two", "--json"))
         .hasSize(2)

@@ -29,6 +29,7 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.NettingShare;
 import io.tidemark.ledger.Open;
 import io.tidemark.ledger.Tables;
+import io.tidemark.ledger.Transfer;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.system.operate.Shell;
 import io.tidemark.system.operate.TakeOver;
@@ -76,7 +77,8 @@ class ReceiptsIT {
         var south = connect(cluster, new Principal("south", Role.MEMBER));
         var stranger = connect(cluster, new Principal("west", Role.MEMBER))) {
       open(admin);
-      TxId paid = pay(north, 2500).id();
+      var rent = new Transfer("north/a", "south/b", 2500, "EUR", null, "lease-7");
+      TxId paid = north.write(Write.call(Ledger.TRANSFER, rent)).id();
       save("policy", "tidemark receipt policy --dir c --as north");
       save("payer", "tidemark receipt get --dir c --as north " + paid);
       save("payee", curl(cluster, "south", "/v1/receipts/" + paid));
@@ -143,7 +145,8 @@ class ReceiptsIT {
         folder.resolve("forged"), new Receipt(genuine.txid(), List.of(forged)).json());
     for (String file : List.of("payer", "payee")) {
       assertThat(shell.ok("tidemark receipt verify --policy policy " + file))
-          .contains(genuine.txid() + " is Committed", "2500 EUR", "from north/a to south/b");
+          .contains(
+              genuine.txid() + " is Committed", "2500 EUR", "from north/a to south/b", "lease-7");
     }
     assertRefused("tidemark receipt verify --policy policy forged", "not in the signed tree");
 
@@ -152,7 +155,7 @@ class ReceiptsIT {
     String python =
         "python3 -B " + Path.of("../../examples/gateway/verify_receipt.py").toAbsolutePath();
     assertThat(shell.ok(python + " payee policy"))
-        .contains("\"to\": \"south/b\", \"amount\": 2500,");
+        .contains("\"to\": \"south/b\", \"amount\": 2500,", "\"reference\": \"lease-7\"");
     assertRefused(python + " forged policy", "not in the signed tree");
     var twice = new Receipt(genuine.txid(), Collections.nCopies(2, genuine.proofs().getFirst()));
     Files.writeString(folder.resolve("twice"), twice.json());

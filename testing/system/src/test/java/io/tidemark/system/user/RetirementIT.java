@@ -28,8 +28,10 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Payment;
 import io.tidemark.ledger.PaymentLookUp;
 import io.tidemark.ledger.Queries;
+import io.tidemark.ledger.ReferenceSearch;
 import io.tidemark.ledger.Statements;
 import io.tidemark.ledger.Tables;
+import io.tidemark.ledger.Transfer;
 import io.tidemark.store.period.Forgetting;
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
@@ -143,6 +145,13 @@ class RetirementIT {
           .isEqualTo(7);
       assertThat(
               north
+                  .query(Ledger.PAYMENT, Map.of("reference", "first"), View.LINEARIZABLE)
+                  .result(ReferenceSearch.Page.class)
+                  .payments())
+          .map(ReferenceSearch.Match::txid)
+          .containsExactly(firstId);
+      assertThat(
+              north
                   .query(Ledger.STATEMENT, unbounded, View.at(closed))
                   .result(Statements.Page.class)
                   .entries())
@@ -203,7 +212,7 @@ class RetirementIT {
   }
 
   private static Write payment(long amount, String reference) {
-    var transfer = Map.of("from", "north/a", "to", "south/b", "amount", amount, "currency", "EUR");
+    var transfer = new Transfer("north/a", "south/b", amount, "EUR", null, reference);
     return call(Ledger.TRANSFER, transfer).withRequestId(reference);
   }
 
