@@ -76,6 +76,19 @@ def _ended_holds(op: Op, as_of: TxId, model: Model) -> bool:
     return _is_next(page, due, op, model)
 
 
+def _references(op: Op, as_of: TxId, model: Model) -> bool:
+    """Only transfers are given one, and no row retires within a run."""
+    due = [
+        (str(txid), model.writes[txid]["args"]["amount"])
+        for txid in model.order
+        if txid.seqno <= as_of.seqno and _took_effect(txid, model) and "stranger" not in op.ask
+        if model.writes[txid]["args"].get("reference") == op.ask["args"]["reference"]
+    ]
+    result = op.reply["result"]
+    page = [(payment["txid"], payment["amount"]) for payment in result["payments"]]
+    return page == (due[: len(page)] if result["more"] else due)
+
+
 def _netting(op: Op, as_of: TxId, model: Model) -> bool:
     short = [
         {"key": f"{leg['account']},{CURRENCY}", "amount": -left}
@@ -102,5 +115,6 @@ def _lapses(facts: Facts, verdict: Verdict) -> None:
 JUDGES: dict[str, tuple[Promise, Callable[[Op, TxId, Model], bool]]] = {
     "ledger.statement": (Promise.STATEMENT, _statement),
     "ledger.ended_holds": (Promise.ENDED_HOLDS, _ended_holds),
+    "ledger.payment": (Promise.REFERENCES, _references),
     "ledger.check_net": (Promise.NETTING_TRIAL, _netting),
 }

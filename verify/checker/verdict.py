@@ -61,6 +61,7 @@ class Promise(Enum):
     PAYMENTS_CURSOR = "a page of `ledger.payments`, followed by cursor"
     STATEMENT = "a page of an account's statement, followed by cursor"
     ENDED_HOLDS = "a page of how holds ended, followed by cursor"
+    REFERENCES = "a search for a reference, by a party or a stranger"
     NETTING_TRIAL = "a netting that was tried"
     OPERATORS_DAY = "a funding, credit, freeze or batch, or a payment or balance that they affect"
     CYCLES = "a closed cycle's position or statement"

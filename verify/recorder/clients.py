@@ -46,6 +46,14 @@ class Client:
         if write := self._knowledge.some_write():
             self._here.write(write, random.choice(["pending", "committed"]))
 
+    def write_many(self) -> None:
+        """Sends new calls and an earlier one in one request, and reads on that connection."""
+        writes = [self._workload.ledger_write() for _ in range(3)]
+        if (earlier := self._knowledge.some_write()) and earlier["op"].startswith("ledger."):
+            writes.insert(random.randrange(4), earlier)
+        self._here.write_many(writes)
+        self._here.read(self._workload.any_read() | {"view": "current"})
+
     def write_quietly(self) -> None:
         self._here.write(self._workload.quiet_write(), "pending")
 
@@ -243,6 +251,7 @@ KINDS: list[tuple[Callable[[Client], None], int]] = [
     (Client.write_and_read_back, 2),
     (Client.write_committed, 2),
     (Client.duplicate, 3),
+    (Client.write_many, 10),
     (Client.write_quietly, 8),
     (Client.race, 4),
     (Client.race_cancellation, 8),

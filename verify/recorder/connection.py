@@ -6,10 +6,11 @@ import json
 import ssl
 import time
 import uuid
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from urllib.parse import quote, urlencode, urlsplit
 
 from verify.record import (
+    ERRORS,
     MODELLED,
     NO_REPLY,
     PLAIN,
@@ -86,6 +87,24 @@ class Connection:
             case procedure:
                 method, path, body = "POST", f"call/{procedure}", json.dumps(arguments)
         return self._exchange(kind, ask, method, path, {"wait": wait}, body)
+
+    def write_many(self, writes: list[Json]) -> None:
+        """Records each call of one `POST /v1/calls` as a write of its own."""
+        for write in writes:
+            self.context.knowledge.sending(write)
+        calls = [
+            {"request_id": request_id(write), "procedure": write["op"], "arguments": write["args"]}
+            for write in writes
+        ]
+        whole = Op("write", self.node, now(), now(), {}, NO_REPLY)
+        if not self._send(whole, "POST", "calls", {}, json.dumps({"calls": calls})):
+            return
+        replies = whole.reply["results"] if whole.ok else [whole.reply] * len(writes)
+        for write, reply in zip(writes, replies, strict=True):
+            http = ERRORS.get(reply["error"], 500) if whole.ok and "error" in reply else whole.http
+            op = replace(whole, ask=write | {"wait": "committed"}, http=http, reply=reply)
+            self.context.record.add(op)
+            self.context.knowledge.learn(op)
 
     def look_up(self, request: str) -> Op:
         path = f"request/{quote(request, safe='')}"
@@ -190,16 +209,15 @@ class Connection:
             self._http.connect()
         return self._http
 
-    def _exchange(
-        self, kind: str, ask: Json, method: str, path: str, query: Json, body: str | None = None
-    ) -> Op:
-        op = Op(kind, self.node, now(), now(), ask, NO_REPLY)
+    def _send(self, op: Op, method: str, path: str, query: Json, body: str | None) -> bool:
+        """Fills in the reply. If it returns false, nothing was sent and there is none to record."""
         try:
             connection = self._open()
         except BROKEN:
             self.close()
             time.sleep(0.2)
-            return op  # Nothing was sent, so there is nothing to record.
+            return False
+        ask = op.ask
         headers = {"Idempotency-Key": request_id(ask)} if "op" in ask and request_id(ask) else {}
         headers |= self._token.headers
         op.connection, op.start = self._number, now()
@@ -211,6 +229,14 @@ class Connection:
             op.reply = {"broken": repr(error)}
             self.close()
         op.end = now()
+        return True
+
+    def _exchange(
+        self, kind: str, ask: Json, method: str, path: str, query: Json, body: str | None = None
+    ) -> Op:
+        op = Op(kind, self.node, now(), now(), ask, NO_REPLY)
+        if not self._send(op, method, path, query, body):
+            return op
         self._token.learn(op)
         if kind == "node" and op.ok:
             op.reply = {name: op.reply.get(name) for name in STATUS_FIELDS}

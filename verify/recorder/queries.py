@@ -31,6 +31,13 @@ class Inquirer:
         ask = {"query": "ledger.check_net", "args": self._workload.netting()}
         self._connections[0].query(ask | {"view": random.choice(VIEWS)})
 
+    def find_by_reference(self) -> None:
+        """A stranger asks too, and must find nothing."""
+        ask = {"query": "ledger.payment", "args": self._workload.reference()}
+        ask |= {"view": random.choice(VIEWS)}
+        self._connections[0].query(ask)
+        self._outsider.query(ask | {"stranger": True})
+
     def pry(self) -> None:
         """Asks about the member's business as a bank that has no part in it."""
         member, partner = self._workload.banks
@@ -82,5 +89,6 @@ QUERY_KINDS = [
     (Inquirer.follow_statement, 8),
     (Inquirer.follow_ended_holds, 10),
     (Inquirer.try_netting, 8),
+    (Inquirer.find_by_reference, 10),
     (Inquirer.pry, 10),
 ]

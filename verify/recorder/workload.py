@@ -30,6 +30,7 @@ from verify.recorder.tallies import Tallies
 OPENING_BALANCE = 100
 BLIND_KEYS = 6
 QUIET = 2500
+REFERENCES = 40
 
 
 class Workload:
@@ -94,7 +95,8 @@ class Workload:
         amount, hold, bank = random.randint(2, 70), random.choice(self._holds), bank_of(payer)
         part = {"amount": random.randint(1, 25), "release_rest": random.random() < 0.2}
         choices: list[tuple[str, Json]] = [
-            *[("ledger.transfer", _payment(payer, payee, amount))] * 5,
+            *[("ledger.transfer", _payment(payer, payee, amount))] * 3,
+            *[("ledger.transfer", _payment(payer, payee, amount) | self.reference())] * 2,
             *[("ledger.hold", self._hold(hold))] * 3,
             *[("ledger.capture", {"hold": hold, **part})] * 2,
             ("ledger.capture", {"hold": hold}),
@@ -105,6 +107,9 @@ class Workload:
             (random.choice(["ledger.holds", "ledger.positions"]), {"bank": bank}),
         ]
         return self._write(*random.choice(choices))
+
+    def reference(self) -> Json:
+        return {"reference": f"{self._member}-r{random.randrange(REFERENCES)}"}
 
     def netting(self) -> Json:
         first, second, third = random.sample(self.accounts, 3)

@@ -29,6 +29,7 @@ def put(request: str) -> Json:
 
 def pay(request: str, amount: int, op: str = "ledger.transfer") -> Json:
     arguments = {"from": "m/x", "to": "n/y", "amount": amount, "hold": "m/h"}
+    arguments |= {"reference": "r"} if request in ("pay", "big") else {}
     return {"id": request, "caller": "m", "op": op, "args": arguments}
 
 
@@ -243,6 +244,9 @@ class Story(dict[str, Op]):
         page = {"entries": [{"txid": i, "amount": n} for i, n in amounts.items()], "more": False}
         balances = {"opening": {"VFY": 100}, "closing": {"VFY": 64}}
         query("statement", "1.3", page | balances, account="m/x")
+        found = {"payments": [{"txid": "1.3", "amount": 30}], "more": False}
+        ask = {"query": "ledger.payment", "args": {"reference": "r"}, "view": "committed"}
+        self.add("search", "query", "b", ask, {"result": found, "declined": False, "as_of": "2.18"})
         ended = {"holds": [{"txid": "2.12", "hold": "m/h", "how": "captured"}], "more": False}
         query("ended_holds", "0.0", ended, payer="m", payee="n")
         legs = [{"account": "m/x", "amount": -70}, {"account": "n/y", "amount": 70}]

@@ -54,6 +54,14 @@ class CheckerTest(unittest.TestCase):
         self.answer("last b", value("second", "1.6", "2.9"))
         self.assert_breaks(Promise.REPLICAS_AGREE)
 
+    def test_a_search_misses_a_payment_with_its_reference(self) -> None:
+        self.story["search"].reply["result"]["payments"].clear()
+        self.assert_breaks(Promise.REFERENCES)
+
+    def test_a_stranger_finds_a_reference(self) -> None:
+        self.story["search"].ask["stranger"] = True
+        self.assert_breaks(Promise.REFERENCES)
+
     def test_a_statement_misses_an_entry(self) -> None:
         del self.story["statement"].reply["result"]["entries"][1]
         self.assert_breaks(Promise.STATEMENT)
