@@ -99,10 +99,11 @@
             </goals>
             <configuration>
               <skip>${skipArchive}</skip>
-              <sourcepath>../api/src/main/java;../client/src/main/java;../store/src/main/java</sourcepath>
+              <sourcepath>../api/src/main/java;../client/src/main/java;../ledger/src/main/java;../store/src/main/java</sourcepath>
               <sourceFileIncludes>
                 <include>io/tidemark/api/**/*.java</include>
                 <include>io/tidemark/client/*.java</include>
+                <include>io/tidemark/ledger/*.java</include>
                 <include>io/tidemark/store/embedded/*.java</include>
                 <include>io/tidemark/store/Snapshot.java</include>
                 <include>io/tidemark/store/engine/EngineOptions.java</include>
@@ -121,6 +122,28 @@
               <use>false</use>
               <quiet>true</quiet>
               <additionalOptions>--no-fonts</additionalOptions>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <id>maven-repository</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <executable>sh</executable>
+              <arguments>
+                <argument>src/assembly/maven-repository.sh</argument>
+                <argument>${project.build.directory}/tidemark</argument>
+                <argument>${project.version}</argument>
+              </arguments>
             </configuration>
           </execution>
         </executions>

@@ -13,7 +13,19 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <!-- The unpacked release. In a copy of this project, set TIDEMARK_HOME or change this. -->
+    <tidemark.home>${project.basedir}/../..</tidemark.home>
   </properties>
+
+  <repositories>
+    <repository>
+      <id>tidemark</id>
+      <url>file://${tidemark.home}/maven</url>
+      <releases>
+        <checksumPolicy>ignore</checksumPolicy>
+      </releases>
+    </repository>
+  </repositories>
 
   <dependencyManagement>
     <dependencies>
@@ -98,4 +110,18 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>tidemark-home</id>
+      <activation>
+        <property>
+          <name>env.TIDEMARK_HOME</name>
+        </property>
+      </activation>
+      <properties>
+        <tidemark.home>${env.TIDEMARK_HOME}</tidemark.home>
+      </properties>
+    </profile>
+  </profiles>
 </project>

@@ -2,6 +2,7 @@ package io.tidemark.system.release;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.MoreFiles;
 import io.tidemark.admin.Inventory;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.LocalCluster;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -37,6 +39,9 @@ class ArchiveIT {
           + " TIDEMARK_JAVA_OPTIONS=\"$TIDEMARK_JAVA_OPTIONS\" ";
 
   private static final Pattern LINKED_FILE = Pattern.compile("]\\((?!https?:)([^)#]+)");
+  private static final Pattern OWN_ARTIFACT =
+      Pattern.compile(
+          "<dependency>\\s*<groupId>io.tidemark</groupId>\\s*<artifactId>(tidemark-(?!parent|known-issue)[\\w-]+)<");
   private static final Pattern SCRIPT = Pattern.compile("\\bbin/[\\w-]+");
 
   @TempDir static Path folder;
@@ -79,12 +84,41 @@ class ArchiveIT {
     assertThat(home.resolve("docs/operations.md")).isNotEmptyFile();
     for (String type :
         List.of(
-            "api/procedure/Transaction", "client/TidemarkClient", "store/embedded/EmbeddedStore")) {
+            "api/procedure/Transaction",
+            "client/TidemarkClient",
+            "ledger/Transfer",
+            "store/embedded/EmbeddedStore")) {
       assertThat(home.resolve("docs/javadoc/io/tidemark/" + type + ".html")).isNotEmptyFile();
     }
     assertThat(home.resolve("conf/tidemark.service")).isNotEmptyFile();
     assertThat(home.resolve("lib"))
         .isDirectoryNotContaining("regex:.*/(junit|archunit|htrace|tidemark-(ycsb|sim))[^/]*");
+  }
+
+  /** The examples' own builds use the same poms and jars, installed. */
+  @Test
+  void itsMavenRepositoryHasAllThatTheExamplesNeedOfTidemark() throws IOException {
+    Path home = folder.resolve("opt dir");
+    var poms = new ArrayDeque<Path>();
+    Stream.of("tickets", "settlement")
+        .forEach(example -> poms.add(home.resolve("examples/" + example + "/pom.xml")));
+    var needed = new TreeSet<String>();
+    while (!poms.isEmpty()) {
+      for (var match : OWN_ARTIFACT.matcher(Files.readString(poms.remove())).results().toList()) {
+        String artifact = match.group(1);
+        if (needed.add(artifact)) {
+          Path version =
+              MoreFiles.listFiles(home.resolve("maven/io/tidemark/" + artifact)).getFirst();
+          String stem = artifact + "-" + version.getFileName();
+          poms.add(version.resolve(stem + ".pom"));
+          assertThat(version.resolve(stem + ".jar"))
+              .hasSameBinaryContentAs(home.resolve("lib/" + stem + ".jar"));
+        }
+      }
+    }
+    assertThat(needed).contains("tidemark-api", "tidemark-lab", "tidemark-log");
+    assertThat(home.resolve("maven/io/tidemark/tidemark-parent"))
+        .isDirectoryRecursivelyContaining("glob:**.pom");
   }
 
   @Test
