@@ -4,12 +4,14 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.app.StoredJars;
 import io.tidemark.store.app.StoredVersion;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.StoredTransaction;
+import io.tidemark.store.window.SettingsCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,8 @@ public final class JarExchange {
 
   private List<StoredVersion> stored = List.of();
   private long changesRead;
+  private Set<String> inUse = Set.of();
+  private @Nullable SettingsCache settingsRead;
 
   public JarExchange(JarLibrary library, LongSupplier nanoClock) {
     this.library = library;
@@ -58,8 +63,7 @@ public final class JarExchange {
               .toList();
       changesRead = changes;
     }
-    Set<String> inUse = new HashSet<>();
-    Deployment.all(committed).values().forEach(each -> inUse.addAll(each.versionsInUse()));
+    readVersionsInUse(store);
     Set<String> wanted = new HashSet<>(inUse);
     stored.forEach(version -> wanted.add(version.name()));
     library.keep(wanted, inUse);
@@ -73,6 +77,20 @@ public final class JarExchange {
         } catch (IOException | UncheckedIOException | DiskFullException | TidemarkException e) {
           LOG.warn("Cannot take up version {}: {}", name, e.getMessage());
         }
+      }
+    }
+  }
+
+  /** It scans only if a setting has changed, as a scan looks at every write in the window. */
+  private void readVersionsInUse(Store store) {
+    try (Snapshot committed = store.committedSnapshot()) {
+      SettingsCache settings = committed.settings();
+      if (settings == null || !settings.equals(settingsRead)) {
+        inUse =
+            Deployment.all(committed).values().stream()
+                .flatMap(each -> each.versionsInUse().stream())
+                .collect(Collectors.toUnmodifiableSet());
+        settingsRead = settings;
       }
     }
   }
