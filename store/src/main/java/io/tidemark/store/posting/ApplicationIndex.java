@@ -1,14 +1,10 @@
 package io.tidemark.store.posting;
 
-import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordIndexer;
-import io.tidemark.api.procedure.Table;
 import io.tidemark.store.TablePast;
-import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
-import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
@@ -36,11 +32,9 @@ final class ApplicationIndex implements AutoCloseable {
 
   private record Runs(List<RunFile> files, OpenRun open) {}
 
-  private record Indexed(Table table, Space space) {}
-
   private final Application application;
   private final RecordIndexer indexer;
-  private final List<Indexed> tables;
+  private final RecordTables tables;
   private final Path folder;
   private final int postingsInRun;
   private final Consumer<RunFile> closeLater;
@@ -64,12 +58,8 @@ final class ApplicationIndex implements AutoCloseable {
     this.folder = folder;
     this.postingsInRun = postingsInRun;
     this.closeLater = closeLater;
-    tables =
-        application.tables().stream()
-            .filter(table -> table.layout() == Table.Layout.RECORD)
-            .map(table -> new Indexed(table, Space.of(table)))
-            .toList();
-    IndexedTables.require(folder, tables.stream().map(each -> each.table.name()).toList(), state);
+    tables = new RecordTables(application.tables());
+    IndexedTables.require(folder, tables.names(), state);
     long retired = retiredSeqno(state);
     List<RunFile> files = RunFolder.openSound(folder, indexer.version(), state, retired);
     examined = files.isEmpty() ? retired : files.getLast().through();
@@ -96,24 +86,11 @@ final class ApplicationIndex implements AutoCloseable {
   void add(List<TxBatch> batches) throws IOException {
     for (TxBatch batch : batches) {
       if (batch.firstSeqno() <= examined + 1 && batch.lastSeqno() > examined) {
-        add(AppendFinder.rowsOf(batch));
+        runs.open.addAll(AppendFinder.rowsOf(batch), examined, tables);
         finishThrough(batch.lastSeqno());
       }
     }
     runs.open.mark();
-  }
-
-  private void add(Appends rows) {
-    OpenRun open = runs.open;
-    var slice = new ByteSlice();
-    for (int row = rows.firstAbove(examined); row < rows.count(); row++) {
-      byte[] key = rows.key(row, slice).toArray();
-      Table table = tableOf(key);
-      if (table != null) {
-        open.add(
-            table, Space.userKey(key), Bytes.wrap(rows.value(row, slice).toArray()), rows.term());
-      }
-    }
   }
 
   /** Adds the next stretch of the state's record, and says whether there was any. */
@@ -161,9 +138,9 @@ final class ApplicationIndex implements AutoCloseable {
     if (row.seqno() > examined + 1) {
       finishThrough(row.seqno() - 1);
     }
-    Table table = tableOf(storedKey);
-    if (table != null) {
-      runs.open.add(table, Space.userKey(storedKey), row.bytes(), row.term());
+    RecordTables.Known known = tables.of(ByteSlice.of(storedKey));
+    if (known != null) {
+      runs.open.add(known.table, Space.userKey(storedKey), row.bytes(), row.term());
     }
   }
 
@@ -269,17 +246,6 @@ final class ApplicationIndex implements AutoCloseable {
     for (RunFile file : old) {
       Files.deleteIfExists(file.path());
     }
-  }
-
-  private @Nullable Table tableOf(byte[] storedKey) {
-    if (storedKey[0] == Family.RECORD.code()) {
-      for (Indexed indexed : tables) {
-        if (indexed.space.contains(storedKey)) {
-          return indexed.table;
-        }
-      }
-    }
-    return null;
   }
 
   private static long retiredSeqno(View state) {

@@ -5,6 +5,8 @@ import io.tidemark.api.procedure.RecordIndex.Place;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.data.Appends;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -93,6 +95,22 @@ final class OpenRun implements PostingRun {
   /** The empty run that follows this one's last mark. */
   OpenRun successor() {
     return new OpenRun(through, indexer, Stream.of(logs).map(PostingLog::emptyOfLikeSize));
+  }
+
+  /** Adds a batch's rows above a sequence number, as far as they are in these tables. */
+  synchronized void addAll(Appends rows, long afterSeqno, RecordTables tables) {
+    var key = new ByteSlice();
+    var value = new ByteSlice();
+    for (int row = rows.firstAbove(afterSeqno); row < rows.count(); row++) {
+      RecordTables.Known known = tables.of(rows.key(row, key));
+      if (known != null) {
+        add(
+            known.table,
+            known.userKey(key),
+            Bytes.wrap(rows.value(row, value).toArray()),
+            rows.term());
+      }
+    }
   }
 
   /** Adds the next row in commit order. If the indexer throws, the run must be thrown away. */

@@ -18,6 +18,7 @@ import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
 import io.tidemark.store.Catalog;
+import io.tidemark.store.CommitQueue;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.ByteWriter;
@@ -26,6 +27,10 @@ import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.os.HugePages;
+import io.tidemark.store.posting.RecordIndexes;
+import io.tidemark.store.tree.GrowingTree;
+import io.tidemark.store.tree.StoredTree;
+import io.tidemark.store.tree.TreeLimits;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
@@ -68,6 +73,8 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private static final int PROPOSALS_UNDER_WAY = 100;
   private static final int WATERMARK_LAG = 2_000;
   private static final int DRAIN_EVERY = 16_000;
+  private static final int INDEX_EVERY = 4_000;
+  private static final int HASH_EVERY = 12_000;
   private static final int ROUNDS = 4;
   private static final int TRANSACTIONS_PER_MILLI = 90;
   private static final WindowLimits LIMITS = WindowLimits.defaults().withRoomForCounters();
@@ -84,7 +91,8 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
 
   private final Engine engine;
   private final Store store;
-  private final Preparer preparer = new Preparer(Catalog.of(List.of(new Ledger())));
+  private final Catalog catalog = Catalog.of(List.of(new Ledger()));
+  private final Preparer preparer = new Preparer(catalog);
   private final Sequencer<Optional<Order>> sequencer;
   private final Generator.Shared shared;
   private final Generator generator;
@@ -101,6 +109,11 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private final Stage sequencing = new Stage("sequence");
   private final Stage applying = new Stage("apply");
   private final Stage draining = new Stage("drain");
+  private final Stage indexing = new Stage("index");
+  private final Stage hashing = new Stage("tree");
+  private final RecordIndexes indexes;
+  private final CommitQueue unhashed;
+  private final GrowingTree tree;
   private long sent;
 
   /** The runs of one turn, on their way to the leader. */
@@ -166,11 +179,18 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     }
   }
 
-  private ExecutorBench(Engine engine, int accounts) {
+  private ExecutorBench(Engine engine, Path indexFolder, int accounts) {
     Traffic traffic = new Traffic();
     traffic.accounts = accounts;
     this.engine = engine;
     store = new Store(engine, LIMITS);
+    indexes =
+        new RecordIndexes(indexFolder, engine, store.followCommits(), catalog, System::nanoTime);
+    unhashed = store.followCommits();
+    try (Snapshot empty = store.snapshot()) {
+      var beginning = new StoredTree.Beginning(0, Bytes.wrap(new byte[32]));
+      tree = new GrowingTree(beginning, empty, TreeLimits.DEFAULT);
+    }
     store.apply(TxBatch.empty(new TxId(1, 1)));
     sequencer = new Sequencer<>(store, 1, this);
     shared = new Generator.Shared(traffic, List.of("east"), 1);
@@ -180,8 +200,9 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   public static void main(String[] args) throws IOException {
     var _ = HugePages.moveHeap(); // As a node does.
     Path folder = Files.createTempDirectory("tidemark-executor-bench");
-    try (Engine engine = RocksEngine.open(folder, EngineOptions.DEFAULT)) {
-      ExecutorBench bench = new ExecutorBench(engine, Integer.parseInt(args[0]));
+    try (Engine engine = RocksEngine.open(folder.resolve("state"), EngineOptions.DEFAULT)) {
+      ExecutorBench bench =
+          new ExecutorBench(engine, folder.resolve("index"), Integer.parseInt(args[0]));
       bench.openAccounts();
       int round = Integer.parseInt(args[1]) / ROUNDS;
       int lateness = Integer.parseInt(args[2]);
@@ -215,6 +236,8 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
       store.commit(store.head());
       apply();
       drain();
+      index();
+      hash();
     }
     engine.flush();
   }
@@ -248,6 +271,12 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
       }
       applied.clear();
       applying.measure(this::apply);
+      if (sent % INDEX_EVERY == 0) {
+        indexing.measure(this::index);
+      }
+      if (sent % HASH_EVERY == 0) {
+        hashing.measure(this::hash);
+      }
       if (sent % DRAIN_EVERY == 0) {
         draining.measure(this::drain);
       }
@@ -286,7 +315,7 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   /** Nanoseconds under each stage's name, and bytes of garbage under the name and {@code " B"}. */
   private Map<String, Long> costs() throws IOException {
     Map<String, Long> costs = new LinkedHashMap<>();
-    for (Stage stage : List.of(running, sequencing, applying, draining)) {
+    for (Stage stage : List.of(running, sequencing, applying, draining, indexing, hashing)) {
       costs.put(stage.name, stage.nanos);
       costs.put(stage.name + " B", stage.bytes);
     }
@@ -337,6 +366,15 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
     while (pending.getFirst().seqno() < store.head().seqno() - WATERMARK_LAG) {
       store.commit(pending.removeFirst());
     }
+  }
+
+  private void index() {
+    while (indexes.step()) {}
+  }
+
+  private void hash() {
+    unhashed.after(tree.hashedSeqno()).forEach(tree::add);
+    tree.stored(Long.MAX_VALUE);
   }
 
   private void drain() {
