@@ -19,6 +19,7 @@ public final class Appends {
 
   private static final int OVERHEAD_BYTES = 160;
   private static final byte[] NO_PAYLOAD = {};
+  private static final Appends NONE = new Appends(0, NO_PAYLOAD, NO_PAYLOAD, new int[0], 0);
 
   private final long term;
   private final byte[] payload;
@@ -46,6 +47,7 @@ public final class Appends {
         : -1;
   }
 
+  /** That of its rows, if it has any. */
   public long term() {
     return term;
   }
@@ -175,6 +177,9 @@ public final class Appends {
 
     /** It copies the values if they would keep a payload alive that is mostly other writes. */
     public Appends build(long term, byte[] payload) {
+      if (count == 0) {
+        return NONE;
+      }
       int[] own = Arrays.copyOf(places, count * NUMBERS);
       if (2L * payloadBytes >= payload.length) {
         return new Appends(term, payload, keys.toArray(), own, count);
