@@ -53,7 +53,6 @@ final class Generation {
   private final long firstSeqno;
   private final Arena arena = new Arena();
   private final AppendLists appended = new AppendLists();
-  private final WrittenTables tables = new WrittenTables();
 
   /** Where the last listed batch ends. */
   private volatile long listedSeqno;
@@ -122,7 +121,6 @@ final class Generation {
     int count = size.getPlain();
     writes[count] = address;
     marks[count / WRITES_PER_MARK] = seqno;
-    tables.note(key, seqno);
     size.setRelease(count + 1);
     return address;
   }
@@ -264,9 +262,6 @@ final class Generation {
 
   /** See {@link Window#forEachWritten}. Returns false if the visitor has had enough. */
   boolean forEachWritten(Spans spans, long after, long upTo, Window.Visitor visitor) {
-    if (!tables.mayHaveAbove(spans, after)) {
-      return true;
-    }
     for (int i = size.getAcquire() - 1; i >= 0 && arena.seqno(writes[i]) > after; i--) {
       long seqno = arena.seqno(writes[i]);
       if (arena.hasKeyIn(writes[i], spans)
@@ -360,18 +355,14 @@ final class Generation {
     }
 
     NavigableSet<byte[]> catchUp() {
-      int end = size.getAcquire();
-      if (writesSeen < end && !tables.mayHaveAbove(table, arena.seqno(writes[writesSeen]) - 1)) {
-        writesSeen = end;
-      }
-      for (; writesSeen < end; writesSeen++) {
+      for (int end = size.getAcquire(); writesSeen < end; writesSeen++) {
         int address = writes[writesSeen];
         if (arena.hasKeyIn(address, table)
             && !(arena.repeatsKey(address) && arena.seqno(arena.previous(address)) > since)) {
           add(arena.key(address), arena.seqno(address));
         }
       }
-      for (int lists = table.touchesRecord() ? appended.count() : 0; listsSeen < lists; listsSeen++) {
+      for (int end = table.touchesRecord() ? appended.count() : 0; listsSeen < end; listsSeen++) {
         addAll(appended.get(listsSeen));
       }
       return keys;

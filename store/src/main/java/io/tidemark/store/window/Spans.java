@@ -1,6 +1,5 @@
 package io.tidemark.store.window;
 
-import java.util.BitSet;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Family;
 import java.util.ArrayList;
@@ -11,17 +10,15 @@ import java.util.List;
 
 /** An immutable union of spans, which tests a key where it lies, in logarithmic time. */
 public final class Spans {
-  public static final Spans NONE = new Spans(new byte[0][], new SpaceFilter(), new int[0]);
+  public static final Spans NONE = new Spans(new byte[0][], new SpaceFilter());
 
   /** Ascending. A key is inside if an odd number of these are at or below it. */
   private final byte[][] edges;
 
   private final SpaceFilter spaces;
-  private final int[] tableSlots;
   private final boolean touchesRecord;
 
-  private Spans(byte[][] edges, SpaceFilter spaces, int[] tableSlots) {
-    this.tableSlots = tableSlots;
+  private Spans(byte[][] edges, SpaceFilter spaces) {
     this.spaces = spaces;
     this.edges = edges;
     this.touchesRecord = Arrays.stream(edges).anyMatch(edge -> edge[0] == Family.RECORD.code());
@@ -32,11 +29,7 @@ public final class Spans {
       return NONE;
     }
     var spaces = new SpaceFilter();
-    var tableSlots = new BitSet();
-    for (Span span : spans) {
-      spaces.add(span);
-      tableSlots.set(WrittenTables.slotOf(ByteSlice.of(span.from().array())));
-    }
+    spans.forEach(spaces::add);
     List<byte[]> edges = new ArrayList<>();
     for (Span span : spans.stream().sorted(Comparator.comparing(Span::from)).toList()) {
       byte[] to = span.to().array();
@@ -47,7 +40,7 @@ public final class Spans {
         edges.set(edges.size() - 1, to);
       }
     }
-    return new Spans(edges.toArray(byte[][]::new), spaces, tableSlots.stream().toArray());
+    return new Spans(edges.toArray(byte[][]::new), spaces);
   }
 
   public boolean isEmpty() {
@@ -61,11 +54,6 @@ public final class Spans {
   /** Whether any of them is in a table of the record. */
   boolean touchesRecord() {
     return touchesRecord;
-  }
-
-  /** Their tables among the {@link WrittenTables}. */
-  int[] tableSlots() {
-    return tableSlots;
   }
 
   boolean contains(ByteSlice key) {

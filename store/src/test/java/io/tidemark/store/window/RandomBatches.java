@@ -1,6 +1,5 @@
 package io.tidemark.store.window;
 
-import java.util.stream.Stream;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
@@ -23,11 +22,6 @@ import java.util.stream.IntStream;
 final class RandomBatches {
   private static final Principal CALLER = new Principal("bank", Role.MEMBER);
   private static final Space COUNTERS = new Space(Family.SMALL, "counters");
-
-  /** Seldom written. Some names differ only beyond a key's first word, and one ends within it. */
-  private static final List<Space> QUIET =
-      Stream.of("q", "quiet.1", "quiet.tables.1", "quiet.tables.2").map(name -> new Space(Family.LARGE, name)).toList();
-
   private static final List<Space> RECORDS =
       List.of(new Space(Family.RECORD, "paid"), new Space(Family.RECORD, "held"));
   private static final int COUNTER_KEYS = 40;
@@ -49,9 +43,6 @@ final class RandomBatches {
     }
     for (int key : random.ints(random.nextInt(3), 0, COUNTER_KEYS).distinct().toArray()) {
       writer.write(COUNTERS.key(Bytes.ofLong(key)), random.nextInt(5) == 0 ? null : value());
-    }
-    if (random.nextInt(10) == 0) {
-      writer.write(quiet().key(Bytes.wrap(bytes(random.nextInt(9)))), value());
     }
     List<Integer> numbers =
         new ArrayList<>(IntStream.range(0, random.nextInt(MOST_APPENDS + 1)).boxed().toList());
@@ -78,8 +69,7 @@ final class RandomBatches {
 
   Span span() {
     Space record = RECORDS.get(random.nextInt(RECORDS.size()));
-    return switch (random.nextInt(6)) {
-      case 4, 5 -> Span.of(quiet());
+    return switch (random.nextInt(4)) {
       case 0 -> Span.of(COUNTERS);
       case 1 -> Span.of(record);
       default -> Span.of(record, KeyRange.prefix(owner()));
@@ -92,10 +82,6 @@ final class RandomBatches {
 
   private byte[] recordKey(long seqno, int number) {
     return RECORDS.get(random.nextInt(RECORDS.size())).key(RecordKey.of(owner(), seqno, number));
-  }
-
-  private Space quiet() {
-    return QUIET.get(random.nextInt(QUIET.size()));
   }
 
   private Bytes owner() {
