@@ -96,4 +96,8 @@ public interface View extends AutoCloseable {
 
   @Override
   void close();
+
+  default long prefetch(long[] hashes, int dated, int count) {
+    return 0;
+  }
 }

@@ -2,6 +2,7 @@ package io.tidemark.store.tree;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.receipt.MerkleHashes;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Stamp;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -57,8 +58,11 @@ final class Tile {
   }
 
   static long placeOf(byte[] storedKey) {
-    return place(
-        Stamp.seqno(storedKey, storedKey.length), Stamp.number(storedKey, storedKey.length));
+    return placeOf(ByteSlice.of(storedKey));
+  }
+
+  static long placeOf(ByteSlice key) {
+    return place(Stamp.seqno(key.array(), key.end()), Stamp.number(key.array(), key.end()));
   }
 
   static long seqnoOf(long place) {

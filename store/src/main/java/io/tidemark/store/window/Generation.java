@@ -394,4 +394,8 @@ final class Generation {
       return howMany <= count && added[howMany - 1] <= seqno;
     }
   }
+
+  long touch(int h) {
+    return filter[h & (filter.length - 1)];
+  }
 }

@@ -40,6 +40,11 @@ final class RecordFeed implements AutoCloseable {
 
   /** Call it after each batch. */
   void appendIfDue(boolean usesHelper) {
+    if (NewRows.variant == 2) {
+      record.add(filling);
+      filling.clear();
+      return;
+    }
     if (filling.bytes() >= (usesHelper ? HELPERS_PART_BYTES : PART_BYTES)) {
       append(usesHelper);
     }
