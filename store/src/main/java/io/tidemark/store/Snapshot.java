@@ -240,12 +240,6 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   }
 
   private @Nullable Versioned lookUp(StoredKey key) {
-    if (variant == 1 && Family.ofKey(key.bytes()).holdsRequests()) {
-      prefetchRequests(
-          new long[] {io.tidemark.store.data.KeyHash.of(key.bytes())},
-          key.bytes()[0] == Family.DATED.code() ? 1 : 0,
-          1);
-    }
     Versioned found = findInWindow(key);
     return found != null ? WindowView.valueOf(found) : base.get(key.bytes());
   }
@@ -491,12 +485,5 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
       throw TidemarkException.about(
           ErrorCode.ROLLED_BACK, version, "version " + version + " was rolled back; read again");
     }
-  }
-
-  public static volatile int variant;
-  long sink;
-
-  public void prefetchRequests(long[] h, int dated, int count) {
-    sink += window.touch(h, count, baseSeqno) + base.prefetch(h, dated, count);
   }
 }

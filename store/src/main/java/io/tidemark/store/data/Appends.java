@@ -20,24 +20,12 @@ public final class Appends {
   private static final int OVERHEAD_BYTES = 160;
   private static final byte[] NO_PAYLOAD = {};
   private static final Appends NONE = new Appends(0, NO_PAYLOAD, NO_PAYLOAD, new int[0], 0);
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int PREFETCHED_LINES = 6;
-  private static final int PREFETCHED_ROWS = 32;
-
-  /** Is shown a row's stored key and its value, which it must not keep. */
-  @FunctionalInterface
-  public interface Visitor {
-    void visit(ByteSlice key, ByteSlice value);
-  }
 
   private final long term;
   private final byte[] payload;
   private final byte[] keys;
   private final int[] places;
   private final int count;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
-  private int prefetchSink;
 
   private Appends(long term, byte[] payload, byte[] keys, int[] places, int count) {
     this.term = term;
@@ -99,22 +87,6 @@ public final class Appends {
         at < 0 ? keys : payload, at < 0 ? ~at : at, places[row * NUMBERS + VALUE_LENGTH]);
   }
 
-  /**
-   * Shows the rows above a sequence number to a thread that has not seen the batch yet. It fetches
-   * several rows' values at once, as they would otherwise each wait for memory.
-   */
-  public void forEachAbove(long seqno, Visitor visitor) {
-    var key = new ByteSlice();
-    var value = new ByteSlice();
-    for (int first = firstAbove(seqno); first < count; first += PREFETCHED_ROWS) {
-      int end = Math.min(count, first + PREFETCHED_ROWS);
-      prefetchSink += prefetch(first, end);
-      for (int row = first; row < end; row++) {
-        visitor.visit(key(row, key), value(row, value));
-      }
-    }
-  }
-
   /** A copy of the row's value. */
   public Versioned version(int row) {
     return new Versioned(term, seqno(row), value(row, new ByteSlice()).toArray());
@@ -138,19 +110,6 @@ public final class Appends {
       }
     }
     return null;
-  }
-
-  private int prefetch(int from, int to) {
-    int touched = 0;
-    for (int row = from; row < to; row++) {
-      int at = Math.max(0, places[row * NUMBERS + VALUE_AT]);
-      int last = Math.min(payload.length - 1, at + places[row * NUMBERS + VALUE_LENGTH]);
-      // As many loads for each row, since a wrong guess at a loop's end would end their overlap.
-      for (int line = 0; line < PREFETCHED_LINES; line++) {
-        touched += payload[Math.min(last, at + line * CACHE_LINE_BYTES)];
-      }
-    }
-    return touched;
   }
 
   private int firstFrom(long seqno, int number) {

@@ -96,8 +96,4 @@ public interface View extends AutoCloseable {
 
   @Override
   void close();
-
-  default long prefetch(long[] hashes, int dated, int count) {
-    return 0;
-  }
 }

@@ -124,11 +124,7 @@ final class OpenRun implements PostingRun {
     rowValue = value;
     term = rowTerm;
     seqno = rowSeqno;
-    numberAndTag =
-        RecordKey.number(key) << Character.SIZE
-            | ((V.v & 1) != 0 && key.length() > 11
-                ? V.crc(key.array(), 0, key.length() - 11) & 0xFFFF
-                : Place.tagOf(RecordKey.owner(key)));
+    numberAndTag = RecordKey.number(key) << Character.SIZE | Place.tagOf(RecordKey.owner(key));
     logsOfRow = 0;
     indexer.index(rowTable, key, value, sink);
   }

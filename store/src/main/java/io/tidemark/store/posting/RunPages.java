@@ -57,7 +57,6 @@ final class RunPages {
   }
 
   static int hash(byte[] array, int offset, int length) {
-    if ((V.v & 1) != 0 && length > 0) return V.crc(array, offset, length);
     var crc = new CRC32C();
     crc.update(array, offset, length);
     return (int) crc.getValue();

@@ -4,6 +4,8 @@ import com.google.common.primitives.Longs;
 import io.tidemark.api.Check;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.receipt.MerkleHashes;
+import io.tidemark.store.data.Appends;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.engine.AppendedRows;
@@ -18,6 +20,8 @@ public final class GrowingTree {
   private final StoredTree.Beginning beginning;
   private final TreeLimits limits;
   private final LeafHasher hasher;
+  private final ByteSlice key = new ByteSlice();
+  private final ByteSlice value = new ByteSlice();
   private final byte[] leaf = new byte[MerkleHashes.BYTES];
 
   /** The last one is open. */
@@ -75,13 +79,13 @@ public final class GrowingTree {
         batch.firstSeqno(),
         hashedSeqno);
     bytesRead += batch.payload().length;
-    AppendFinder.rowsOf(batch)
-        .forEachAbove(
-            hashedSeqno,
-            (key, value) -> {
-              hasher.hash(key, value, batch.term(), leaf);
-              add(leaf, Tile.placeOf(key));
-            });
+    Appends rows = AppendFinder.rowsOf(batch);
+    for (int row = rows.firstAbove(hashedSeqno); row < rows.count(); row++) {
+      long place = Tile.place(rows.seqno(row), rows.number(row));
+      hasher.hash(rows.key(row, key), rows.value(row, value), batch.term(), place, leaf);
+      add(leaf, place);
+    }
+    value.setAbsent();
     hashedSeqno = Math.max(hashedSeqno, batch.lastSeqno());
   }
 

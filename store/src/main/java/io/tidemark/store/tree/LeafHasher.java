@@ -43,11 +43,11 @@ final class LeafHasher {
   }
 
   /** Writes the hash of the row's leaf. */
-  void hash(ByteSlice key, ByteSlice value, long term, byte[] target) {
+  void hash(ByteSlice key, ByteSlice value, long term, long place, byte[] target) {
     if (leaf.capacity() < FIXED_BYTES + key.length() + value.length()) {
       leaf = ByteBuffer.allocate(2 * (FIXED_BYTES + key.length() + value.length()));
     }
-    termAndPlace.putLong(0, term).putLong(Long.BYTES, Tile.placeOf(key));
+    termAndPlace.putLong(0, term).putLong(Long.BYTES, place);
     // A stored key is a family's byte, the table's name, a zero and the user's key.
     int prefix = Space.prefixLength(key.array(), key.offset());
     leaf.position(1 + SALT).put(key.array(), key.offset() + 1, prefix - 1);
@@ -66,7 +66,7 @@ final class LeafHasher {
   Bytes hash(AppendedRows.Appended row) {
     byte[] hash = new byte[HASH];
     ByteSlice value = ByteSlice.of(row.stored().value());
-    hash(ByteSlice.of(row.key()), value, row.stored().term(), hash);
+    hash(ByteSlice.of(row.key()), value, row.stored().term(), Tile.placeOf(row.key()), hash);
     return Bytes.wrap(hash);
   }
 

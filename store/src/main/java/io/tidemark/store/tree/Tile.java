@@ -2,7 +2,6 @@ package io.tidemark.store.tree;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.receipt.MerkleHashes;
-import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Stamp;
 import java.security.DigestException;
 import java.security.MessageDigest;
@@ -58,11 +57,8 @@ final class Tile {
   }
 
   static long placeOf(byte[] storedKey) {
-    return placeOf(ByteSlice.of(storedKey));
-  }
-
-  static long placeOf(ByteSlice key) {
-    return place(Stamp.seqno(key.array(), key.end()), Stamp.number(key.array(), key.end()));
+    return place(
+        Stamp.seqno(storedKey, storedKey.length), Stamp.number(storedKey, storedKey.length));
   }
 
   static long seqnoOf(long place) {

@@ -394,8 +394,4 @@ final class Generation {
       return howMany <= count && added[howMany - 1] <= seqno;
     }
   }
-
-  long touch(int h) {
-    return filter[h & (filter.length - 1)];
-  }
 }

@@ -278,13 +278,4 @@ final class Versions {
     }
     return count;
   }
-
-  long touch(long[] h, int count, long needed) {
-    long s = 0;
-    for (Slice slice : slices) {
-      for (int i = 0; i < count; i++) s += slice.generation.touch((int) h[i]);
-      if (slice.generation.firstSeqno() <= needed) break;
-    }
-    return s;
-  }
 }

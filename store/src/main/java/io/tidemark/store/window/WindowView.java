@@ -155,8 +155,4 @@ public final class WindowView {
   public Iterator<byte[]> keys(Span span, Order order, long after, long upTo) {
     return versions.keys(span, order, after, upTo);
   }
-
-  public long touch(long[] h, int count, long needed) {
-    return versions.touch(h, count, needed);
-  }
 }

@@ -40,11 +40,6 @@ final class RecordFeed implements AutoCloseable {
 
   /** Call it after each batch. */
   void appendIfDue(boolean usesHelper) {
-    if (NewRows.variant == 2) {
-      record.add(filling);
-      filling.clear();
-      return;
-    }
     if (filling.bytes() >= (usesHelper ? HELPERS_PART_BYTES : PART_BYTES)) {
       append(usesHelper);
     }

@@ -73,8 +73,6 @@ public final class UnfinishedUpgrade {
    * the state may be amid the log of an old release, whose term has more IDs to come.
    */
   public OldSpellings spellingsAt(Snapshot state) {
-    if (Snapshot.variant == 3) return OldSpellings.ANY;
-    if (Snapshot.variant == 4) return OldSpellings.QUOTED;
     Spellings known = spellings;
     long term = state.version().term();
     if (known.term == term) {

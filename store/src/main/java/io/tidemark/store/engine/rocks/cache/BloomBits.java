@@ -99,8 +99,4 @@ public final class BloomBits implements AutoCloseable {
   private static long bitsOf(long hash) {
     return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12);
   }
-
-  public long touch(long h) {
-    return words.get(ValueLayout.JAVA_BYTE, offsetOf(h));
-  }
 }

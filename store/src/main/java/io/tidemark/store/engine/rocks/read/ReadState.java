@@ -379,8 +379,4 @@ public final class ReadState implements RecordSource {
       throw Refusals.closed();
     }
   }
-
-  long prefetch(long[] h, int dated, int count) {
-    return frontiers.prefetch(h, dated, count);
-  }
 }

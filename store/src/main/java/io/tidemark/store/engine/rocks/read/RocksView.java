@@ -197,8 +197,4 @@ public final class RocksView implements View {
   private void requireKept() {
     Refusals.requireKept(position, retention.oldest());
   }
-
-  public long prefetch(long[] h, int dated, int count) {
-    return state.prefetch(h, dated, count);
-  }
 }

@@ -32,14 +32,6 @@ public final class NewRows {
   private long[] entries = new long[4 * NUMBERS];
   private int count;
 
-  /** 1 leaves values in their batches, and 2 appends each batch's rows at once. */
-  public static volatile int variant;
-
-  private byte[][] arrays = new byte[4][];
-  private long[] places = new long[4];
-  private long referred;
-  private final ByteWriter scratch = new ByteWriter(4096);
-
   /** Takes only rows after the sequence number that it is given. */
   public NewRows(LongSupplier filesAfter) {
     this.filesAfter = filesAfter;
@@ -64,32 +56,19 @@ public final class NewRows {
         term,
         write.seqno());
     int ownerEnd = texts.put(key, 0, length - Stamp.BYTES + 1).size();
-    if (variant == 1) {
-      if (count >= arrays.length) {
-        arrays = Arrays.copyOf(arrays, 2 * count);
-        places = Arrays.copyOf(places, 2 * count);
-      }
-      arrays[count] = write.valueArray();
-      places[count] = (long) write.valueOffset() << 32 | write.valueLength();
-      referred += write.valueLength();
-    } else {
-      texts.put(write.valueArray(), write.valueOffset(), write.valueLength());
-    }
+    texts.put(write.valueArray(), write.valueOffset(), write.valueLength());
     add(term, Place.stamp(write.seqno(), Stamp.number(key, length)), ownerEnd);
     return true;
   }
 
   /** About how much memory the rows take. */
   public long bytes() {
-    return referred + texts.size() + (long) count * NUMBERS * Long.BYTES;
+    return texts.size() + (long) count * NUMBERS * Long.BYTES;
   }
 
   /** Empties it. It keeps its arrays, unless it has used little of them. */
   public void clear() {
-    referred = 0;
-    if (variant == 0
-        && count > 0
-        && texts.array().length > Math.max(4L * texts.size(), KEPT_BYTES)) {
+    if (count > 0 && texts.array().length > Math.max(4L * texts.size(), KEPT_BYTES)) {
       texts = new ByteWriter(2 * texts.size());
       entries = new long[2 * count * NUMBERS];
     }
@@ -115,14 +94,6 @@ public final class NewRows {
     int start = entry == 0 ? 0 : (int) entries[at - NUMBERS + ENDS];
     long ends = entries[at + ENDS];
     into.setId(entries[at + TERM], seqno(entry), Place.numberOf(entries[at + STAMP]));
-    if (variant == 1 && (int) ends > start) {
-      scratch.truncate(0);
-      int ownerEnd = scratch.put(texts.array(), start, (int) ends - start).size();
-      scratch.put(arrays[entry], (int) (places[entry] >>> 32), (int) places[entry]);
-      arrays[entry] = null;
-      into.setText(scratch.array(), 0, ownerEnd, scratch.size());
-      return true;
-    }
     into.setText(texts.array(), start, (int) (ends >>> Integer.SIZE), (int) ends);
     return (int) ends > start;
   }

@@ -112,11 +112,6 @@ public final class RecordWriter implements AutoCloseable {
   /** Writes rows, so that they can be read. After a failure, it skips those that it already has. */
   public void append(NewRows rows) {
     write();
-    add(rows);
-    write();
-  }
-
-  public void add(NewRows rows) {
     for (int entry = 0; open != null && entry < rows.count(); entry++) {
       if (rows.seqno(entry) <= appendedSeqno) {
         continue;
@@ -134,6 +129,7 @@ public final class RecordWriter implements AutoCloseable {
         }
       }
     }
+    write();
   }
 
   /**

@@ -142,11 +142,4 @@ public final class Frontiers {
   private static byte[] tail(byte[] key, int from) {
     return Arrays.copyOfRange(key, from, key.length);
   }
-
-  public long prefetch(long[] h, int dated, int count) {
-    long s = 0;
-    for (int i = 0; i < dated; i++) s += recentRequests.touch(h[i]);
-    for (int i = dated; i < count; i++) s += undated.touch(h[i]);
-    return s;
-  }
 }

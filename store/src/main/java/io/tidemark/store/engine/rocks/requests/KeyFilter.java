@@ -40,8 +40,4 @@ final class KeyFilter {
   private static long bitsOf(long hash) {
     return 1L << hash | 1L << (hash >>> 6) | 1L << (hash >>> 12) | 1L << (hash >>> 18);
   }
-
-  long touch(long h) {
-    return words[wordOf(h)];
-  }
 }

@@ -107,9 +107,4 @@ final class RecentRequests {
     }
     return Math.floorMod(hash, GROUPS);
   }
-
-  long touch(long h) {
-    Spans now = spans;
-    return now.older.filter.touch(h) + now.newer.filter.touch(h);
-  }
 }

@@ -266,9 +266,4 @@ public final class UndatedFilter implements AutoCloseable {
           cause.toString());
     }
   }
-
-  public long touch(long h) {
-    Cover now = cover;
-    return now == null ? 0 : now.latest.touch(h);
-  }
 }
