@@ -2,7 +2,7 @@
 
 **Decided:** the window keeps version chains in append-only generations, and not an immutable tree.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [rows in their batches](rows-in-their-batches.md), for record rows.
 
 **Problem.** Every write on every replica goes through the window: six for each transfer, over half
 a million a second at the burst. It must serve snapshots without locks, tell the sequencer what was
