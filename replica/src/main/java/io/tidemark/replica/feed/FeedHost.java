@@ -4,6 +4,7 @@ import io.tidemark.log.LogReader;
 import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.replica.answer.Deadlines;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The caller, threads and clock around one {@link Feed}: a real node's, or the simulator's. */
@@ -22,6 +23,17 @@ public interface FeedHost extends Deadlines {
 
   /** Runs the work on another thread, or fails with {@code OVERLOADED}. */
   <T> CompletableFuture<T> run(Lane lane, Supplier<T> work);
+
+  /**
+   * The same, for a read of this node's log by a feed that shows only a part of it. Such feeds
+   * share what they decode only while they are close together, so the rearmost should go first.
+   *
+   * @param onWait may be handed a future that is not done while the work waits in a moving queue
+   */
+  default <T> CompletableFuture<T> catchUp(
+      long afterSeqno, Consumer<CompletableFuture<?>> onWait, Supplier<T> work) {
+    return run(Lane.LOG, work);
+  }
 
   CertifiedCaller caller();
 

@@ -93,7 +93,8 @@ final class FeedLog {
   /**
    * Finds what follows a place, and uses it on the thread that found it. This never waits.
    *
-   * @param onLongWait is handed the result to come, if that depends on the archive
+   * @param onLongWait is handed the result to come, if that depends on the archive, or else a wait
+   *     for its turn
    */
   <T> CompletableFuture<T> read(
       FeedPosition after,
@@ -114,15 +115,26 @@ final class FeedLog {
           onLongWait.accept(result);
           return result;
         };
-    return archiveOnly || after.passedSeqno() < host.logAtHand().base().seqno()
-        ? archived.get()
-        : orElse(() -> ownRead(after, status -> replay(after, selection, status)), use, archived);
+    if (archiveOnly || after.passedSeqno() < host.logAtHand().base().seqno()) {
+      return archived.get();
+    }
+    Supplier<Optional<T>> replay =
+        unlessTrimmed(() -> ownRead(after, status -> replay(after, selection, status)), use);
+    return orElse(
+        isExport()
+            ? host.run(Lane.LOG, replay)
+            : host.catchUp(after.passedSeqno(), onLongWait, replay),
+        archived);
+  }
+
+  private boolean isExport() {
+    return host.caller().principal().readsEverything();
   }
 
   private List<DecodedSpan> replay(FeedPosition after, Selection selection, ReplicaStatus status) {
     boolean usedAll = after.passedSeqno() >= replayedThroughSeqno;
     spansAtOnce = Math.clamp(usedAll ? 2L * spansAtOnce : spansAtOnce / 2, 1, MOST_SPANS_AT_ONCE);
-    List<DecodedSpan> spans = tail.replay(after, selection, status, spansAtOnce);
+    List<DecodedSpan> spans = tail.replay(after, selection, status, spansAtOnce, isExport());
     replayedThroughSeqno = spans.isEmpty() ? Long.MAX_VALUE : spans.getLast().through().seqno();
     return spans;
   }
@@ -135,20 +147,17 @@ final class FeedLog {
       FeedPosition after, Selection selection, Function<Found, T> use) {
     Supplier<CompletableFuture<T>> fetched =
         () -> host.run(Lane.ARCHIVE, () -> use.apply(fromArchive(after, selection)));
+    Supplier<Found> atHand =
+        () -> ownRead(after, status -> tail.readFrom(host.logAtHand(), after, selection, status));
     return archiveOnly
         ? fetched.get()
-        : orElse(
-            () ->
-                ownRead(after, status -> tail.readFrom(host.logAtHand(), after, selection, status)),
-            use,
-            fetched);
+        : orElse(host.run(Lane.LOG, unlessTrimmed(atHand, use)), fetched);
   }
 
-  /** Makes a read that never waits for the archive, or the other if that lacks the place. */
-  private <T> CompletableFuture<T> orElse(
-      Supplier<Found> local, Function<Found, T> use, Supplier<CompletableFuture<T>> other) {
-    return host.run(Lane.LOG, () -> unlessTrimmed(local).map(use))
-        .thenCompose(used -> used.map(CompletableFuture::completedFuture).orElseGet(other));
+  /** A read that never waits for the archive, or the other if that lacked the place. */
+  private static <T> CompletableFuture<T> orElse(
+      CompletableFuture<Optional<T>> local, Supplier<CompletableFuture<T>> other) {
+    return local.thenCompose(used -> used.map(CompletableFuture::completedFuture).orElseGet(other));
   }
 
   private <T> CompletableFuture<T> inMemory(Found found, Function<Found, T> use) {
@@ -158,6 +167,11 @@ final class FeedLog {
   /** The caller's other feeds may have filled its share while this one waited for a thread. */
   private Found unlessPaused(Found found) {
     return host.hasRoom() ? found : new Found(Origin.PAUSED, List.of(), found.committed);
+  }
+
+  private static <T> Supplier<Optional<T>> unlessTrimmed(
+      Supplier<Found> read, Function<Found, T> use) {
+    return () -> unlessTrimmed(read).map(use);
   }
 
   private static Optional<Found> unlessTrimmed(Supplier<Found> read) {

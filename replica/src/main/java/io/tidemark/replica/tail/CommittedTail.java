@@ -44,7 +44,8 @@ public final class CommittedTail {
   private final LogReader log;
   private final CommitQueue commits;
   private final Deque<DecodedSpan> spans = new ArrayDeque<>();
-  private final ReplayedSpans replayed = new ReplayedSpans();
+  private final ReplayedSpans replayed = new ReplayedSpans(24L * DecodedSpan.BYTES);
+  private final ReplayedSpans exported = new ReplayedSpans(8L * DecodedSpan.BYTES);
   private final List<Waiter> waiters = new ArrayList<>();
 
   /** Where the spans end; nothing concerns a waiter up to here. Null while the cursor rests. */
@@ -91,39 +92,21 @@ public final class CommittedTail {
    * For a reader that is behind: the next spans of this node's log, of which the first may start
    * before the place. If another such reader has just decoded some, it gets all of those and no
    * more, and so joins that one. Otherwise it reads up to {@code mostSpans} on the caller's thread.
+   *
+   * @param isExport whether the reader is shown everything. It must not push others' spans out
    */
   public List<DecodedSpan> replay(
-      FeedPosition position, Selection wanted, ReplicaStatus status, int mostSpans) {
-    List<DecodedSpan> found = replayed.after(position.passedSeqno(), wanted);
-    if (!found.isEmpty()) {
-      return found;
-    }
-    List<DecodedSpan> read = new ArrayList<>();
-    long bytes = 0;
-    for (FeedPosition reached = position; bytes < (long) mostSpans * DecodedSpan.BYTES; ) {
-      DecodedSpan span = readAhead(reached, wanted, status, read.isEmpty());
-      if (span == null) {
-        break;
-      }
-      replayed.add(span);
-      read.add(span);
-      bytes += Math.max(span.logBytes(), DecodedSpan.BYTES);
-      reached = FeedPosition.after(span.through());
-    }
-    return read;
-  }
-
-  /** A reader is given all that precedes a hole or damage before it is told of that. */
-  private @Nullable DecodedSpan readAhead(
-      FeedPosition position, Selection wanted, ReplicaStatus status, boolean isFirst) {
-    try {
-      return readSpan(log, position, wanted, status);
-    } catch (RuntimeException unreadable) {
-      if (isFirst) {
-        throw unreadable;
-      }
-      return null;
-    }
+      FeedPosition position,
+      Selection wanted,
+      ReplicaStatus status,
+      int mostSpans,
+      boolean isExport) {
+    return (isExport ? exported : replayed)
+        .after(
+            position.passedSeqno(),
+            wanted,
+            mostSpans,
+            seqno -> DecodedSpan.read(log, seqno, status, wanted, owners()));
   }
 
   /** The next span of any log, such as the archive's, or none if it has nothing committed there. */
@@ -185,7 +168,12 @@ public final class CommittedTail {
       from = cursor;
       selection = decoded;
     }
-    if (from == null || commits.isStale()) {
+    boolean isReplaced = commits.isStale();
+    if (isReplaced) {
+      replayed.clear();
+      exported.clear();
+    }
+    if (from == null || isReplaced) {
       commits.clear();
     }
     if (from == null || from.passedSeqno() >= commits.committedSeqno()) {
@@ -241,7 +229,8 @@ public final class CommittedTail {
 
   /** Every reader that is still there asks again, so what the others wanted lapses. */
   private synchronized List<Runnable> beat() {
-    replayed.clear();
+    replayed.clearIfUnused();
+    exported.clearIfUnused();
     decoded = askedLately;
     askedLately = Selection.NOTHING;
     return decoded.equals(Selection.NOTHING) ? rest() : release(_ -> true);

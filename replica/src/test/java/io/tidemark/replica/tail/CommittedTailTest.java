@@ -147,9 +147,9 @@ class CommittedTailTest {
     FeedPosition first = commit(PAYMENTS, "north/south/1");
     ReplicaStatus status = status(commit(PAYMENTS, "north/south/2").id());
 
-    assertThat(tail.replay(START, WANTED, status, 1))
+    assertThat(tail.replay(START, WANTED, status, 1, false))
         .hasSize(1)
-        .isEqualTo(tail.replay(first, WANTED, status, 1));
+        .isEqualTo(tail.replay(first, WANTED, status, 1, false));
     assertThat(log.reads).isOne();
   }
 
@@ -162,11 +162,11 @@ class CommittedTailTest {
     }
     ReplicaStatus status = status(new TxId(1, 10));
 
-    List<DecodedSpan> ahead = tail.replay(START, WANTED, status, 4);
+    List<DecodedSpan> ahead = tail.replay(START, WANTED, status, 4, false);
 
     assertThat(ahead).map(span -> span.through().seqno()).containsExactly(1L, 2L, 3L, 4L);
-    assertThat(tail.replay(START, WANTED, status, 1)).isEqualTo(ahead);
-    assertThat(tail.replay(first, WANTED, status, 8)).isEqualTo(ahead.subList(1, 4));
+    assertThat(tail.replay(START, WANTED, status, 1, false)).isEqualTo(ahead);
+    assertThat(tail.replay(first, WANTED, status, 8, false)).isEqualTo(ahead.subList(1, 4));
     assertThat(log.reads).isEqualTo(4);
   }
 
@@ -178,8 +178,8 @@ class CommittedTailTest {
     FeedPosition second = commit(PAYMENTS, "north/south/2");
     ReplicaStatus status = status(commit(PAYMENTS, "north/south/3").id());
 
-    assertThat(tail.replay(START, WANTED, status, 8)).hasSize(2);
-    assertThatThrownBy(() -> tail.replay(second, WANTED, status, 8)).hasMessage("damaged");
+    assertThat(tail.replay(START, WANTED, status, 8, false)).hasSize(2);
+    assertThatThrownBy(() -> tail.replay(second, WANTED, status, 8, false)).hasMessage("damaged");
   }
 
   @Test

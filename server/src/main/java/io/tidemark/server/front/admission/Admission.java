@@ -30,6 +30,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private final FairPool readers;
   private final FairPool auditors;
   private final FairPool liveFeeds;
+  private final FairPool lateFeeds;
   private final FairPool archiveReaders;
   private final FairBudget writeBytes =
       new FairBudget(Math.min(256 * MIB, Runtime.getRuntime().maxMemory() / 8));
@@ -60,6 +61,8 @@ public final class Admission implements MeterBinder, AutoCloseable {
             Duration.ofSeconds(5));
     // A round's pages are short, so more threads would only add wake-ups.
     liveFeeds = new FairPool("feed", 2, READ_NICENESS, Duration.ofSeconds(5));
+    // Members' events are no audit, and with few threads those that are behind must move together.
+    lateFeeds = new FairPool("feed-reader", 2, READ_NICENESS, Duration.ofSeconds(5));
     archiveReaders =
         new FairPool("archive-reader", auditorThreads, AUDIT_NICENESS, Duration.ofSeconds(5));
   }
@@ -89,6 +92,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
         readers.newLane(),
         auditors.newLane(),
         liveFeeds.newLane(),
+        lateFeeds.newLane(),
         archiveReaders.newLane(),
         writeBytes.newShare(),
         readBytes.newShare(),
@@ -142,6 +146,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
     readers.close();
     auditors.close();
     liveFeeds.close();
+    lateFeeds.close();
     archiveReaders.close();
   }
 }

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A fair queue before a fixed pool of threads. Identities take turns, one item each, and none gets
  * more threads than are still free, so one identity's slow work never sits in front of another's.
+ * Where items have ranks, every other turn goes to the lowest.
  */
 public final class FairPool implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FairPool.class);
@@ -21,12 +22,15 @@ public final class FairPool implements AutoCloseable {
    */
   static final int ALWAYS_QUEUED = 64;
 
+  private static final long UNRANKED = Long.MAX_VALUE;
+
   private final FairQueue<Lane, Waiting> queue = new FairQueue<>();
   private final ThreadLimit threads;
   private final long maxWaitNanos;
   private final Workers workers;
   private int running;
   private long begun;
+  private boolean hasRanks;
 
   /** Whether a thread is on its way to the queue. It wakes the next if it leaves anything there. */
   private boolean waking;
@@ -98,7 +102,13 @@ public final class FairPool implements AutoCloseable {
 
     /** Queues the item, unless this lane is already too far behind. */
     public boolean offer(Runnable item, long nowNanos) {
+      return offer(item, nowNanos, UNRANKED);
+    }
+
+    /** The same, for an item with a rank. */
+    public boolean offer(Runnable item, long nowNanos, long rank) {
       synchronized (FairPool.this) {
+        hasRanks |= rank != UNRANKED;
         Waiting oldest = queue.peek(this);
         if (oldest != null
             && queued >= ALWAYS_QUEUED
@@ -106,14 +116,14 @@ public final class FairPool implements AutoCloseable {
           return false;
         }
         queued++;
-        queue.addLast(this, new Waiting(this, item, nowNanos));
+        queue.addLast(this, new Waiting(this, item, nowNanos, rank));
       }
       wakeIfNeeded();
       return true;
     }
   }
 
-  private record Waiting(Lane lane, Runnable item, long sinceNanos) {}
+  private record Waiting(Lane lane, Runnable item, long sinceNanos, long rank) {}
 
   private void serve() {
     for (Waiting next = next(null); next != null; next = next(next)) {
@@ -133,7 +143,7 @@ public final class FairPool implements AutoCloseable {
       done.lane.running--;
       running--;
     }
-    Waiting next = workers.isClosed() ? null : queue.poll(this::mayRun);
+    Waiting next = workers.isClosed() ? null : poll();
     if (next != null) {
       next.lane.queued--;
       next.lane.running++;
@@ -141,6 +151,12 @@ public final class FairPool implements AutoCloseable {
       running++;
     }
     return next;
+  }
+
+  private @Nullable Waiting poll() {
+    Waiting lowest =
+        hasRanks && begun % 2 == 0 ? queue.pollEarliest(Waiting::rank, this::mayRun) : null;
+    return lowest != null ? lowest : queue.poll(this::mayRun);
   }
 
   private void wakeIfNeeded() {

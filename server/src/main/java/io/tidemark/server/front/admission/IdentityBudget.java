@@ -26,6 +26,7 @@ public record IdentityBudget(
     FairPool.Lane readers,
     FairPool.Lane auditors,
     FairPool.Lane liveFeeds,
+    FairPool.Lane lateFeeds,
     FairPool.Lane archiveReaders,
     FairBudget.Share writeBytes,
     FairBudget.Share readBytes,

@@ -4,6 +4,7 @@ import com.google.protobuf.Message;
 import io.tidemark.log.LogReader;
 import io.tidemark.replica.feed.Feed;
 import io.tidemark.replica.feed.FeedHost;
+import io.tidemark.replica.tail.CommittedTail;
 import io.tidemark.server.front.admission.IdentityBudget;
 import io.tidemark.server.front.request.Caller;
 import io.tidemark.server.front.request.Source;
@@ -44,6 +45,13 @@ record FeedThreads(
       case LOG -> Tasks.run(Tasks.now(), account.auditors(), work);
       case ARCHIVE -> Tasks.runUnlessStuck(account.archiveReaders(), ArchiveNeeded.DEADLINE, work);
     };
+  }
+
+  @Override
+  public <T> CompletableFuture<T> catchUp(
+      long afterSeqno, Consumer<CompletableFuture<?>> onWait, Supplier<T> work) {
+    return Tasks.runRanked(
+        caller.account().lateFeeds(), afterSeqno, CommittedTail.HEARTBEAT, onWait, work);
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Futures on the fair pools. */
@@ -77,6 +78,36 @@ final class Tasks {
               var _ = within(patience, result);
             });
     failIfPoolStands(lane, patience, begun, result);
+    return result;
+  }
+
+  /**
+   * Like {@link #run}, for a task with a rank. {@code onWait} is given a future that ends when the
+   * task begins, or when the pool has begun nothing for this long.
+   */
+  static <T> CompletableFuture<T> runRanked(
+      FairPool.Lane lane,
+      long rank,
+      Duration patience,
+      Consumer<CompletableFuture<?>> onWait,
+      Supplier<T> task) {
+    var begun = new CompletableFuture<Boolean>();
+    CompletableFuture<T> result =
+        now()
+            .thenApplyAsync(
+                _ -> {
+                  begun.complete(true);
+                  return task.get();
+                },
+                work -> {
+                  if (!lane.offer(work, System.nanoTime(), rank)) {
+                    begun.complete(false);
+                    throw overloaded("reads");
+                  }
+                });
+    CompletableFuture<Boolean> wait = begun.copy();
+    failIfPoolStands(lane, patience, begun, wait);
+    onWait.accept(wait);
     return result;
   }
 

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
@@ -51,6 +52,30 @@ class FairPoolTest {
 
     assertThat(pool.queuedBehind(Duration.ofNanos(10), 10)).isZero();
     assertThat(pool.queuedBehind(Duration.ofNanos(10), 11)).isEqualTo(3);
+  }
+
+  @Test
+  void everyOtherTurnGoesToTheLowestRank() throws Exception {
+    start(1);
+    var taken = new CountDownLatch(1);
+    pool.newLane()
+        .offer(
+            () -> {
+              taken.countDown();
+              block();
+            },
+            0);
+    taken.await();
+    var served = new LinkedBlockingQueue<Long>();
+    for (long rank : List.of(60L, 50L, 40L, 30L, 20L, 10L)) {
+      pool.newLane().offer(() -> served.add(rank), 0, rank);
+    }
+
+    release.countDown();
+
+    for (long rank : List.of(60L, 10L, 50L, 20L, 40L, 30L)) {
+      assertThat(served.take()).isEqualTo(rank);
+    }
   }
 
   @Test
