@@ -106,3 +106,37 @@ tests:
         eval_time: 9m
         exp_samples:
           - {labels: '{alertname="TidemarkMajorityLost"}', value: 1}
+
+  - name: slow writes, an old Pending write on the leader and a slow link are reported, and quick ones not
+    interval: 15s
+    input_series:
+      - {series: 'tidemark_leader{instance="a"}', values: 1x40}
+      - {series: 'tidemark_lease{instance="a"}', values: 1x40}
+      - {series: 'tidemark_live{instance="a"}', values: 1x40}
+      - {series: 'tidemark_oldest_pending_seconds{instance="a"}', values: 3x40}
+      - {series: 'tidemark_leader{instance="b"}', values: 0x40}
+      - {series: 'tidemark_oldest_pending_seconds{instance="b"}', values: 3x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="a", le="0.1"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="a", le="0.5"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="a", le="+Inf"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_count{instance="a"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="b", le="0.1"}', values: 0+10x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="b", le="0.5"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="b", le="+Inf"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_count{instance="b"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="c", le="0.1"}', values: 0+950x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="c", le="2"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_bucket{instance="c", le="+Inf"}', values: 0+1000x40}
+      - {series: 'tidemark_write_wait_seconds_count{instance="c"}', values: 0+1000x40}
+      - {series: 'tidemark_peer_round_trip_seconds{instance="a", peer="b"}', values: 0.07x40}
+      - {series: 'tidemark_peer_usual_round_trip_seconds{instance="a", peer="b"}', values: 0.06x40}
+      - {series: 'tidemark_peer_round_trip_seconds{instance="a", peer="c"}', values: 0.2x40}
+      - {series: 'tidemark_peer_usual_round_trip_seconds{instance="a", peer="c"}', values: 0.06x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance, peer) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TidemarkWritesSlow", instance="b"}', value: 1}
+          - {labels: '{alertname="TidemarkWritesSlow", instance="c"}', value: 1}
+          - {labels: '{alertname="TidemarkWritePending", instance="a"}', value: 1}
+          - {labels: '{alertname="TidemarkLinkSlow", instance="a", peer="c"}', value: 1}

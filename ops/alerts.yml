@@ -86,6 +86,34 @@ groups:
           summary: The leader has changed more than five times in ten minutes.
           runbook: docs/runbooks.md#leader-changes
 
+      # One write in a hundred takes over 500 ms, or half of them over 200 ms.
+      - alert: TidemarkWritesSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (instance, le) (rate(tidemark_write_wait_seconds_bucket[1m]))) > 0.5
+          and sum by (instance) (rate(tidemark_write_wait_seconds_count[1m])) >= 1
+          or histogram_quantile(0.5, sum by (instance, le) (rate(tidemark_write_wait_seconds_bucket[1m]))) > 0.2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Writes through {{ $labels.instance }} wait {{ $value | humanizeDuration }} to be Committed."
+          runbook: docs/runbooks.md#slow-payments
+
+      - alert: TidemarkWritePending
+        expr: tidemark_oldest_pending_seconds > 2 and tidemark_leader == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The leader has had a write Pending for {{ $value | humanizeDuration }}."
+          runbook: docs/runbooks.md#stuck-payments
+
+      - alert: TidemarkLinkSlow
+        expr: tidemark_peer_round_trip_seconds > 1.5 * tidemark_peer_usual_round_trip_seconds + 0.03
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.peer }} takes {{ $value | humanizeDuration }} to answer {{ $labels.instance }}."
+          runbook: docs/runbooks.md#slow-payments
+
       - alert: TidemarkShedding
         expr: rate(tidemark_failures_total{code="OVERLOADED"}[1m]) > 100
         for: 5m

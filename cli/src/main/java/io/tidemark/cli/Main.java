@@ -33,6 +33,7 @@ import io.tidemark.cli.user.CompareCommand;
 import io.tidemark.cli.user.DeleteCommand;
 import io.tidemark.cli.user.EventsCommand;
 import io.tidemark.cli.user.Exit;
+import io.tidemark.cli.user.ExplainCommand;
 import io.tidemark.cli.user.FeedCommand;
 import io.tidemark.cli.user.GetCommand;
 import io.tidemark.cli.user.HistoryCommand;
@@ -89,6 +90,7 @@ public final class Main {
           QueryCommand.class,
           TxCommand.class,
           RequestCommand.class,
+          ExplainCommand.class,
           HistoryCommand.class,
           FeedCommand.class,
           EventsCommand.class,

@@ -1,6 +1,8 @@
 package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
@@ -10,6 +12,7 @@ import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
 import io.tidemark.wire.v1.FeedRequest;
+import io.tidemark.wire.v1.LookUpOfRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.RecordSpan;
 import io.tidemark.wire.v1.RecoverRequest;
@@ -24,6 +27,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -67,11 +71,41 @@ public final class Admin {
 
   /** A node's status with its counts of writes, by identity and by procedure. */
   public CompletableFuture<NodeStatus> trafficAsync(String node, Duration timeout) {
-    var request = Request.newBuilder().setStatus(StatusRequest.newBuilder().setTraffic(true));
+    return statusAsync(node, StatusRequest.newBuilder().setTraffic(true).build(), timeout);
+  }
+
+  /** A node's status with what else is wanted. A node leaves out what its release lacks. */
+  public CompletableFuture<NodeStatus> statusAsync(
+      String node, StatusRequest wanted, Duration timeout) {
+    var request = Request.newBuilder().setStatus(wanted);
     return dispatcher.submit(
         new Query<>(
             Route.only(node), request, (reply, from) -> Wire.withAllReplicas(reply.getStatus())),
         timeout);
+  }
+
+  /**
+   * As {@link TidemarkClient#lookUp}, for any identity's request. It needs an administrator or an
+   * auditor, and a node of 0.5.0 or later.
+   */
+  public Optional<Outcome> lookUp(String node, String identity, String requestId) {
+    var request =
+        LookUpOfRequest.newBuilder()
+            .setIdentity(identity)
+            .setRequestId(Wire.bytes(Bytes.utf8(requestId)));
+    try {
+      return Optional.of(
+          dispatcher.call(
+              new Query<>(
+                  Route.only(node),
+                  Request.newBuilder().setLookUpOf(request),
+                  (reply, from) -> Outcome.of(reply.getWrite()))));
+    } catch (TidemarkException e) {
+      if (e.code() == ErrorCode.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   /** The keys most fought over on a node in the last minute, as the JSON of {@code sys.hot}. */

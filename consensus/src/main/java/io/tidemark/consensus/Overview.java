@@ -57,7 +57,7 @@ public record Overview(
    * @param stalled whether its disk has stopped taking writes
    * @param couldLead whether it is a voter that has caught up and is warm. Only a leader knows
    * @param roundTrip the shortest of the last minutes, or null if it is not reachable
-   * @param recentRoundTrip that of the last seconds, load included
+   * @param lastRoundTrip that of the last hello, load included
    */
   public record Member(
       NodeId node,
@@ -68,7 +68,7 @@ public record Overview(
       boolean couldLead,
       long lag,
       @Nullable Duration roundTrip,
-      Duration recentRoundTrip) {
+      Duration lastRoundTrip) {
     public String name() {
       return node.name();
     }
@@ -111,7 +111,7 @@ public record Overview(
               progress != null && progress.couldLead(now),
               Math.max(0, last - (progress != null ? progress.durable() : contact.lastSeqno())),
               reachable ? Duration.ofNanos(contact.roundTrip(now)) : null,
-              Duration.ofNanos(contact.recent().mean())));
+              Duration.ofNanos(contact.lastRoundTrip())));
     }
     members.sort(Comparator.comparing(Member::node));
     return new Overview(

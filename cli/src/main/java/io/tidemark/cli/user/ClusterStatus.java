@@ -1,9 +1,13 @@
 package io.tidemark.cli.user;
 
 import static java.util.function.Predicate.not;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Maps;
 import io.tidemark.api.TxId;
+import io.tidemark.cli.slowness.Cause;
+import io.tidemark.cli.slowness.Diagnosis;
+import io.tidemark.cli.slowness.Pace;
 import io.tidemark.server.archive.OwnDisk;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
@@ -11,6 +15,7 @@ import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.UnmetCheck;
 import io.tidemark.wire.v1.Version;
+import io.tidemark.wire.v1.Vitals;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param rehearsal whether it is a rehearsal of a restore, which serves no bank
  * @param failuresSurvivable null if no leader answered
  * @param limitedBy what stops writes or limits their rate; null if nothing does
+ * @param writes those of the last seconds; null if no node's release reports them
+ * @param causes what is slow, or makes writes so
  * @param stop null unless the cluster has stopped for the sake of a proved commit
  * @param volumeEncrypted for each node that answered, whether it sees encryption under its data
  */
@@ -40,6 +47,8 @@ record ClusterStatus(
     boolean writable,
     @Nullable Integer failuresSurvivable,
     @Nullable String limitedBy,
+    @Nullable Pace writes,
+    List<Cause> causes,
     @Nullable StopStatus stop,
     @Nullable String leader,
     @Nullable String leaderRegion,
@@ -124,6 +133,7 @@ record ClusterStatus(
    *     answered
    * @param reachable whether the leader hears from it; null if no leader answered
    * @param unreached the nodes that the leader hears from, and it does not
+   * @param release null if it did not answer, or is older than 0.5.0
    * @param stalled whether its disk has stopped taking writes
    */
   record Node(
@@ -138,7 +148,8 @@ record ClusterStatus(
       boolean voter,
       boolean stalled,
       @Nullable String limitedBy,
-      List<Unmet> unmet) {}
+      List<Unmet> unmet,
+      @Nullable String release) {}
 
   /**
    * A check of {@code /readyz} that a node fails.
@@ -152,7 +163,9 @@ record ClusterStatus(
   }
 
   /** Believes the leader of the highest term, or failing one, the node with the highest term. */
-  static ClusterStatus of(Map<String, NodeStatus> answers, FolderKey key) {
+  static ClusterStatus of(
+      Map<String, NodeStatus> answers, FolderKey key, Diagnosis.@Nullable HotKey hottest) {
+    Map<String, Vitals> vitals = vitalsOf(answers);
     NodeStatus best =
         Collections.max(
             answers.values(),
@@ -172,6 +185,8 @@ record ClusterStatus(
         best.getWritable() && admitsBanks(best) && stop == null && behindArchive.isEmpty(),
         leads(best) ? best.getFailuresSurvivable() : null,
         stop != null ? stop.reason() : behindArchive.orElse(limitOf(best)),
+        vitals.isEmpty() ? null : Pace.of(vitals.values()),
+        Diagnosis.of(vitals, regionsOf(answers), hottest),
         stop,
         orNull(best.getLeader()),
         orNull(best.getLeaderRegion()),
@@ -196,6 +211,24 @@ record ClusterStatus(
             .map(replica -> node(replica, answers.get(replica.getName()), best))
             .toList(),
         VersionStatus.all(answers).stream().filter(VersionStatus::isCurrent).toList());
+  }
+
+  /** A node that gave no answer is known by what it last told the others. */
+  static Map<String, Vitals> vitalsOf(Map<String, NodeStatus> answers) {
+    Map<String, Vitals> vitals = new TreeMap<>();
+    answers.values().stream()
+        .flatMap(node -> node.getPeersVitalsList().stream())
+        .forEach(peer -> vitals.put(peer.getNode(), peer.getVitals()));
+    Maps.filterValues(answers, NodeStatus::hasVitals)
+        .forEach((name, node) -> vitals.put(name, node.getVitals()));
+    return vitals;
+  }
+
+  static Map<String, String> regionsOf(Map<String, NodeStatus> answers) {
+    return answers.values().stream()
+        .flatMap(node -> node.getReplicasList().stream())
+        .filter(replica -> !replica.getRegion().isEmpty())
+        .collect(toMap(Replica::getName, Replica::getRegion, (one, _) -> one));
   }
 
   /** Whether every kind of write is possible, payments included. */
@@ -233,7 +266,13 @@ record ClusterStatus(
                         : "")),
             List.of("Writes", writes(writable, takesPayments())),
             List.of("Survives", survives()),
-            List.of("Limited by", Objects.requireNonNullElse(limitedBy, "nothing")),
+            List.of(
+                "Limited by",
+                Objects.requireNonNullElse(
+                    limitedBy, causes.isEmpty() ? "nothing" : "no rule, but something is slow")));
+    List<List<String>> details =
+        List.of(
+            List.of("Waits", writes == null ? "unknown before release 0.5.0" : writes.text()),
             List.of("Disk", disk.text()),
             List.of(
                 "Leader",
@@ -244,7 +283,7 @@ record ClusterStatus(
             List.of("Oldest pin", Objects.toString(oldestPin, "none")),
             List.of("Volumes", volumes()));
     List<List<String>> rows = new ArrayList<>();
-    rows.add(List.of("NODE", "REGION", "ROLE", "APPLIED", "COMMITTED", "LAG", "NOTE"));
+    rows.add(List.of("NODE", "REGION", "ROLE", "APPLIED", "COMMITTED", "LAG", "RELEASE", "NOTE"));
     for (Node node : nodes) {
       rows.add(
           List.of(
@@ -254,9 +293,12 @@ record ClusterStatus(
               Objects.toString(node.applied(), "-"),
               Objects.toString(node.committed(), "-"),
               Objects.toString(node.lag(), "-"),
+              node.role() == null ? "-" : Objects.toString(node.release(), "<0.5.0"),
               note(node)));
     }
     List<List<String>> lines = new ArrayList<>(summary);
+    causes.forEach(cause -> lines.add(List.of("Slow", cause.text())));
+    lines.addAll(details);
     if (stop != null) {
       lines.addAll(stop.lines());
     }
@@ -333,7 +375,8 @@ record ClusterStatus(
         !replica.getNonVoter(),
         replica.getStalled(),
         own == null ? null : orNull(own.getLimitedBy()),
-        own == null ? List.of() : own.getUnmetList().stream().map(Unmet::of).toList());
+        own == null ? List.of() : own.getUnmetList().stream().map(Unmet::of).toList(),
+        own == null ? null : orNull(own.getRelease()));
   }
 
   /**
@@ -359,7 +402,7 @@ record ClusterStatus(
         .noneMatch("revocations"::equals);
   }
 
-  private static boolean leads(NodeStatus status) {
+  static boolean leads(NodeStatus status) {
     return status.getRole().equals("leader");
   }
 

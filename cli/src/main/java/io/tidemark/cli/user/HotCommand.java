@@ -1,21 +1,11 @@
 package io.tidemark.cli.user;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.client.Admin;
 import io.tidemark.server.app.HotKeysQuery;
-import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -52,26 +42,17 @@ public final class HotCommand extends ClientCommand {
   }
 
   private List<HotKeysQuery.Answer> askAll() throws IOException {
-    Admin admin = client().admin();
-    NodeStatus status = admin.status();
-    Map<String, CompletableFuture<Bytes>> asked = new TreeMap<>();
-    asked.put(status.getNode(), admin.hotKeysAsync(status.getNode()));
-    if (connection.node == null) {
-      status
-          .getReplicasList()
-          .forEach(each -> asked.computeIfAbsent(each.getName(), admin::hotKeysAsync));
-    }
-    List<HotKeysQuery.Answer> answers = new ArrayList<>();
-    Throwable last = null;
-    for (var node : asked.entrySet()) {
-      try {
-        answers.add(Json.readKnown(node.getValue().join(), HotKeysQuery.Answer.class));
-      } catch (CompletionException e) {
-        last = requireNonNull(e.getCause());
-        remark("The races lost on %s are left out: %s".formatted(node.getKey(), last.getMessage()));
-      }
-    }
-    if (answers.isEmpty() && last instanceof TidemarkException refusal) {
+    List<Throwable> failures = new ArrayList<>();
+    List<HotKeysQuery.Answer> answers =
+        new Survey(client().admin(), connection)
+            .hotKeys(
+                (node, failure) -> {
+                  failures.add(failure);
+                  remark(
+                      "The races lost on %s are left out: %s"
+                          .formatted(node, failure.getMessage()));
+                });
+    if (answers.isEmpty() && failures.getLast() instanceof TidemarkException refusal) {
       throw refusal;
     }
     return answers;

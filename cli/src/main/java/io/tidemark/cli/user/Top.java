@@ -1,5 +1,10 @@
 package io.tidemark.cli.user;
 
+import static io.tidemark.cli.slowness.Pace.round;
+
+import io.tidemark.cli.slowness.Cause;
+import io.tidemark.cli.slowness.Diagnosis;
+import io.tidemark.cli.slowness.Pace;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Traffic;
 import java.util.ArrayList;
@@ -25,6 +30,7 @@ record Top(
     boolean writable,
     boolean takesPayments,
     @Nullable String limitedBy,
+    List<Cause> causes,
     long oldestPendingMs,
     Writes total,
     List<Writes> banks,
@@ -58,7 +64,10 @@ record Top(
       double failures,
       @Nullable Double runMicros) {}
 
-  static Top between(Map<String, NodeStatus> before, Map<String, NodeStatus> after) {
+  static Top between(
+      Map<String, NodeStatus> before,
+      Map<String, NodeStatus> after,
+      Diagnosis.@Nullable HotKey hottest) {
     Map<String, double[]> identities = new TreeMap<>();
     Map<String, double[]> procedures = new TreeMap<>();
     after.forEach(
@@ -73,11 +82,12 @@ record Top(
         });
     List<Long> bounds = after.values().iterator().next().getTraffic().getWaitBoundsMsList();
     double[] total = identities.values().stream().reduce(new double[bounds.size() + 3], Top::sum);
-    ClusterStatus status = ClusterStatus.of(after, FolderKey.UNKNOWN);
+    ClusterStatus status = ClusterStatus.of(after, FolderKey.UNKNOWN, hottest);
     return new Top(
         status.writable(),
         status.takesPayments(),
         status.limitedBy(),
+        status.causes(),
         after.values().stream().mapToLong(NodeStatus::getOldestPendingMs).max().orElse(0),
         writes("all", total, bounds),
         identities.entrySet().stream()
@@ -115,10 +125,13 @@ record Top(
     }
     String heading =
         "Writes are %s%s. Oldest Pending: %d ms"
-            .formatted(
-                ClusterStatus.writes(writable, takesPayments),
-                limitedBy == null ? "" : ", limited by " + limitedBy,
-                oldestPendingMs);
+                .formatted(
+                    ClusterStatus.writes(writable, takesPayments),
+                    limitedBy == null ? "" : ", limited by " + limitedBy,
+                    oldestPendingMs)
+            + causes.stream()
+                .map(cause -> System.lineSeparator() + "Slow: " + cause.text())
+                .collect(Collectors.joining());
     String gap = System.lineSeparator().repeat(2);
     return Stream.of(bankRows, callRows, nodeRows)
         .filter(rows -> rows.size() > 1)
@@ -139,12 +152,12 @@ record Top(
   }
 
   private static Writes writes(String name, double[] rates, List<Long> bounds) {
-    double[] buckets = DoubleStream.of(rates).skip(2).toArray();
+    Pace pace = Pace.of(DoubleStream.of(rates).skip(2).toArray(), bounds);
     return new Writes(
         name,
-        round(DoubleStream.of(buckets).sum()),
-        percentile(0.5, buckets, bounds),
-        percentile(0.99, buckets, bounds),
+        pace.perSecond(),
+        pace.waitP50Ms(),
+        pace.waitP99Ms(),
         round(rates[0]),
         round(rates[1]));
   }
@@ -190,27 +203,6 @@ record Top(
 
   private static double[] sum(double[] a, double[] b) {
     return IntStream.range(0, Math.min(a.length, b.length)).mapToDouble(i -> a[i] + b[i]).toArray();
-  }
-
-  /** Takes a bucket's waits to be spread evenly, as Prometheus does. */
-  private static @Nullable Double percentile(double share, double[] buckets, List<Long> bounds) {
-    double rank = share * DoubleStream.of(buckets).sum();
-    if (rank == 0) {
-      return null;
-    }
-    double low = 0;
-    for (int i = 0; i < bounds.size(); i++) {
-      if (rank <= buckets[i]) {
-        return round(low + (bounds.get(i) - low) * rank / buckets[i]);
-      }
-      rank -= buckets[i];
-      low = bounds.get(i);
-    }
-    return low;
-  }
-
-  private static double round(double value) {
-    return Math.round(value * 10) / 10.0;
   }
 
   private static List<String> row(String name, @Nullable Double... figures) {

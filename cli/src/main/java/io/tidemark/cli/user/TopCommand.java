@@ -1,14 +1,10 @@
 package io.tidemark.cli.user;
 
-import io.tidemark.client.Admin;
 import io.tidemark.wire.v1.NodeStatus;
-import io.tidemark.wire.v1.Replica;
+import io.tidemark.wire.v1.StatusRequest;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,7 +13,7 @@ import picocli.CommandLine.Option;
     name = "top",
     description = "Show live rates, waits, declines and refusals, by bank and by procedure.")
 public final class TopCommand extends ClientCommand {
-  private static final Duration PATIENCE = Duration.ofMillis(1500);
+  private static final StatusRequest TRAFFIC = StatusRequest.newBuilder().setTraffic(true).build();
   private static final String CLEAR_SCREEN = "\033[H\033[2J";
 
   @Option(names = "--interval", paramLabel = "SECONDS", description = "Default: ${DEFAULT-VALUE}.")
@@ -38,41 +34,20 @@ public final class TopCommand extends ClientCommand {
     if (!(seconds >= 0.1) || count < 1 || limit < 1) {
       throw new IllegalArgumentException("--interval is at least 0.1, and --count and --limit 1");
     }
-    Map<String, NodeStatus> answers = StatusCommand.askAll(client(), connection);
-    List<String> nodes = connection.node == null ? names(answers) : List.of(connection.node);
-    Map<String, NodeStatus> before = ask(nodes);
+    var survey = new Survey(client().admin(), connection);
+    Map<String, NodeStatus> before = survey.ask(TRAFFIC, Survey.PATIENCE);
+    Map<String, NodeStatus> answers = before;
     for (long shown = 0; shown < count && !out().checkError(); shown++) {
       Thread.sleep(Duration.ofMillis(Math.round(seconds * 1000)));
-      answers = ask(nodes);
+      answers = survey.ask(TRAFFIC, Survey.PATIENCE);
       if (answers.isEmpty()) {
         remark("tidemark: no node answers");
         continue;
       }
-      Top top = Top.between(before, answers);
+      Top top = Top.between(before, answers, survey.hottest(answers));
       print(top, () -> (System.console() == null ? "" : CLEAR_SCREEN) + top.text(limit));
       before.putAll(answers);
-      nodes = connection.node == null ? names(answers) : nodes;
     }
     return answers.isEmpty() ? Exit.FAILED : Exit.OK;
-  }
-
-  private static List<String> names(Map<String, NodeStatus> answers) {
-    return answers.values().stream()
-        .flatMap(status -> status.getReplicasList().stream())
-        .map(Replica::getName)
-        .distinct()
-        .toList();
-  }
-
-  /** A node that does not answer is left out. */
-  private Map<String, NodeStatus> ask(List<String> nodes) throws IOException {
-    Admin admin = client().admin();
-    Map<String, NodeStatus> answers = new ConcurrentHashMap<>();
-    List<CompletableFuture<Void>> asked =
-        nodes.stream()
-            .map(node -> admin.trafficAsync(node, PATIENCE).thenAccept(s -> answers.put(node, s)))
-            .toList();
-    asked.forEach(answer -> answer.handle((_, _) -> true).join());
-    return answers;
   }
 }

@@ -60,8 +60,10 @@ class ClusterStatusTest {
     leader.setClocks(other.getClocks());
     Map<String, NodeStatus> answers = Map.of("a", leader.build());
 
-    assertThat(ClusterStatus.of(answers, KEY).takesPayments()).isFalse();
-    assertThat(List.of(text(leader.build(), other.build()), Top.between(answers, answers).text(1)))
+    assertThat(ClusterStatus.of(answers, KEY, null).takesPayments()).isFalse();
+    assertThat(
+            List.of(
+                text(leader.build(), other.build()), Top.between(answers, answers, null).text(1)))
         .allSatisfy(
             text -> assertThat(text).contains("NOT POSSIBLE for payments", "the clocks are apart"));
   }
@@ -135,7 +137,17 @@ class ClusterStatusTest {
   }
 
   private static String text(NodeStatus a, NodeStatus b) {
-    return ClusterStatus.of(Map.of("a", a, "b", b), KEY).text();
+    return ClusterStatus.of(Map.of("a", a, "b", b), KEY, null).text();
+  }
+
+  @Test
+  void aNodeTooStarvedToAnswerIsKnownByWhatItToldItsPeers() {
+    NodeStatus.Builder a = NodeStatus.newBuilder().setNode("a");
+    a.addPeersVitalsBuilder().setNode("c").getVitalsBuilder().setPausedPercent(97);
+
+    assertThat(text(a.build(), NodeStatus.getDefaultInstance()))
+        .containsPattern("Slow +c's processor.* 97%")
+        .doesNotContainPattern("Limited by +nothing");
   }
 
   private static NodeStatus node(String name, TxId durable, TxId end, String key) {

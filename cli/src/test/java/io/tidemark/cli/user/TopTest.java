@@ -15,7 +15,8 @@ class TopTest {
     Top top =
         Top.between(
             Map.of("a", status(1, 1000, 500, 0), "b", status(2, 9000, 0, 0)),
-            Map.of("a", status(1, 3000, 600, 0), "b", status(2, 10_000, 0, 50)));
+            Map.of("a", status(1, 3000, 600, 0), "b", status(2, 10_000, 0, 50)),
+            null);
 
     assertThat(top.banks()).containsExactly(new Top.Writes("north", 100, 10.0, 19.8, 50, 0));
     assertThat(top.procedures()).containsExactly(new Top.Calls("p", 100, 50, 0, 0, 7.0));
@@ -27,7 +28,8 @@ class TopTest {
     Top top =
         Top.between(
             Map.of("a", status(1, 1000, 500, 0)),
-            Map.of("a", status(2, 4000, 3, 0), "b", status(3, 9000, 70, 0)));
+            Map.of("a", status(2, 4000, 3, 0), "b", status(3, 9000, 70, 0)),
+            null);
 
     assertThat(top.total()).isEqualTo(new Top.Writes("all", 0, null, null, 0, 0));
     assertThat(top.text(5)).doesNotContain("PROCEDURE");

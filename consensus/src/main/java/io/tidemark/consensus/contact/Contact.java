@@ -99,6 +99,11 @@ public final class Contact {
     return recent;
   }
 
+  /** How long it took to answer the last hello. */
+  public long lastRoundTrip() {
+    return report == null ? 0 : Math.max(0, heardAt - report.stamp());
+  }
+
   /** Until it has said which, it is taken to be in a region of its own. */
   public String region() {
     return report == null ? node.toString() + "?" : report.region();

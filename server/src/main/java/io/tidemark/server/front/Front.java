@@ -38,6 +38,7 @@ import io.tidemark.server.metrics.Probes;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.provenance.Attestor;
 import io.tidemark.wire.v1.Leadership;
+import io.tidemark.wire.v1.NodeStatus;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -106,14 +107,16 @@ public final class Front implements AutoCloseable {
             new Mailbox(loops.next()),
             admission,
             (origin, request) -> forwardedTo.join().handleForwarded(origin, request));
+    var probes = new Probes(this::status, () -> parts.tls().identity().expiry(), parts.registry());
     statuses =
         new NodeStatuses(
             parts.config(),
             parts.sources(),
             tally,
-            parts.peers()::sentBytes,
+            parts.peers(),
             this::connections,
-            admission::auditLimit);
+            admission::auditLimit,
+            probes);
     acts = new AuditedRequests(parts.config().get(), parts.sources(), parts.attestor());
     operations =
         new Operations(
@@ -139,9 +142,7 @@ public final class Front implements AutoCloseable {
     new GrpcApi(operations, sessions).addTo(server, interceptor);
     new HttpApi(operations, replica, parts.sources().catalog()).addTo(server, interceptor);
     clientPort = server.build();
-    operationsPort =
-        new Probes(statuses::status, () -> parts.tls().identity().expiry(), parts.registry())
-            .server(listen.operations());
+    operationsPort = probes.server(listen.operations());
   }
 
   /** Opens both ports, or throws and leaves nothing running. */
@@ -161,6 +162,7 @@ public final class Front implements AutoCloseable {
       front.every(Duration.ofSeconds(1), front.statuses::sampleDisk);
       front.every(EventReaders.SAMPLE_PERIOD, front.statuses::sampleCommits);
       front.every(PendingAge.PERIOD, front.statuses::samplePending);
+      front.statuses.vitalSigns().start();
       front.clientPort.start().join();
       front.operationsPort.start().join();
       return front;
@@ -196,11 +198,16 @@ public final class Front implements AutoCloseable {
     // Each takes two seconds over it.
     CompletableFuture.allOf(clientPort.stop(), operationsPort.stop()).join();
     chores.close();
+    statuses.vitalSigns().close();
     feedTicker.close();
     admission.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     saver.close();
     acts.close();
+  }
+
+  private CompletableFuture<NodeStatus> status() {
+    return statuses.status();
   }
 
   private long connections() {

@@ -8,6 +8,7 @@ import com.linecorp.armeria.server.HttpService;
 import com.linecorp.armeria.server.Server;
 import com.linecorp.armeria.server.ServerListener;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -18,6 +19,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.tidemark.replica.answer.Rehearsals;
 import io.tidemark.replica.start.ReadyCheck;
 import io.tidemark.replica.start.ReadyCheck.Duty;
+import io.tidemark.replica.status.WriteStage;
 import io.tidemark.server.config.Address;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.UnmetCheck;
@@ -152,8 +154,18 @@ public final class Probes {
   }
 
   private HttpResponse metrics(Optional<NodeStatus> status) {
+    return HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, scrape(status));
+  }
+
+  /** The text of {@code /metrics}, given the status if the core has answered. */
+  public String scrape(Optional<NodeStatus> status) {
     coreAnswered = status.isPresent();
     status.ifPresent(meters::update);
-    return HttpResponse.of(HttpStatus.OK, PROMETHEUS_TEXT, registry.scrape());
+    return registry.scrape();
+  }
+
+  /** How long the log's syncs take. */
+  public Timer syncs() {
+    return registry.get(StageMeters.NAME).tag("stage", WriteStage.SYNC.label()).timer();
   }
 }

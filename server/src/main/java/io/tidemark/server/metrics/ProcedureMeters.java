@@ -89,6 +89,11 @@ public final class ProcedureMeters {
     (known != null ? known : waits.computeIfAbsent(procedure, _ -> new Waits())).add(waitNanos);
   }
 
+  /** The runs here, of all procedures, that followed a lost race. */
+  public long reruns() {
+    return runs.values().stream().mapToLong(counts -> counts.reruns().sum()).sum();
+  }
+
   public List<Traffic.OfProcedure> counts() {
     return calls.keySet().stream().map(this::countsOf).toList();
   }

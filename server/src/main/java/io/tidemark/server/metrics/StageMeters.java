@@ -9,11 +9,13 @@ import java.util.concurrent.TimeUnit;
 
 /** Publishes each {@link WriteStage}, with its median and its p99 over the last few seconds. */
 final class StageMeters implements MeterBinder {
+  static final String NAME = "tidemark.write.stage";
+
   @Override
   public void bindTo(MeterRegistry registry) {
     for (WriteStage stage : WriteStage.values()) {
       Timer timer =
-          Timer.builder("tidemark.write.stage")
+          Timer.builder(NAME)
               .description("A sample of the time that writes spent in one stage")
               .tag("stage", stage.label())
               .publishPercentiles(0.5, 0.99)

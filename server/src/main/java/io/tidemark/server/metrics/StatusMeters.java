@@ -17,10 +17,12 @@ import java.util.function.ToDoubleFunction;
 final class StatusMeters {
   private final MeterRegistry registry;
   private final MultiGauge tables;
+  private final VitalsGauges vitals;
   private volatile NodeStatus status = NodeStatus.getDefaultInstance();
 
   StatusMeters(MeterRegistry registry) {
     this.registry = registry;
+    vitals = new VitalsGauges(registry);
     flag("leader", "This node leads", s -> s.getRole().equals("leader"));
     flag("writable", "A write sent here can be expected to commit", NodeStatus::getWritable);
     flag("confirmed", "This node has caught up since it started", NodeStatus::getConfirmed);
@@ -105,7 +107,8 @@ final class StatusMeters {
     total("rollbacks", "Rollbacks of uncommitted versions", Counters::getRollbacks);
   }
 
-  void update(NodeStatus latest) {
+  synchronized void update(NodeStatus latest) {
+    vitals.update(latest);
     boolean first = status.getReplicasCount() == 0;
     status = latest;
     tables.register(

@@ -38,6 +38,10 @@ public final class Waits {
     return Stream.of(buckets).map(LongAdder::sum).toList();
   }
 
+  long totalMicros() {
+    return micros.sum();
+  }
+
   HistogramDataPointSnapshot snapshot(Labels labels) {
     DoubleStream seconds = BOUNDS_MS.stream().mapToDouble(ms -> ms / 1e3);
     return HistogramDataPointSnapshot.builder()

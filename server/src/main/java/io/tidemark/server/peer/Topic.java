@@ -30,7 +30,9 @@ public enum Topic {
   /** Signatures for the heads that a majority signs, from every node to every other. */
   HEADS(Lane.CONTROL),
   /** Questions about old heads for which the asker has no hash, and their answers. */
-  HASHES(Lane.CONTROL);
+  HASHES(Lane.CONTROL),
+  /** How a node's processor and disk fare, from every node to every other. */
+  VITALS(Lane.CONTROL);
 
   private final Lane lane;
 

@@ -6,6 +6,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.history.Missing;
@@ -24,9 +25,15 @@ import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.keys.Volumes;
 import io.tidemark.server.metrics.PendingAge;
+import io.tidemark.server.metrics.Probes;
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.metrics.Waits;
+import io.tidemark.server.peer.Peers;
 import io.tidemark.server.provenance.Attestor;
+import io.tidemark.server.vitals.PeersVitals;
+import io.tidemark.server.vitals.SupportFacts;
+import io.tidemark.server.vitals.VitalSigns;
+import io.tidemark.server.vitals.VitalsMeter;
 import io.tidemark.store.app.Deployment;
 import io.tidemark.store.engine.DiskUsage;
 import io.tidemark.store.engine.EngineStats;
@@ -62,6 +69,10 @@ public final class NodeStatuses {
   /** With less, the next file of the log or the engine may not fit. */
   private static final long LEAST_FREE_BYTES = 64L << 20;
 
+  private static final String RELEASE =
+      Objects.requireNonNullElse(
+          NodeStatuses.class.getPackage().getImplementationVersion(), "unpackaged");
+
   private record Disk(EngineStats engine, long freeBytes, long totalBytes, long openFiles) {}
 
   private final Supplier<NodeConfig> config;
@@ -70,6 +81,8 @@ public final class NodeStatuses {
   private final LongSupplier sentBytes;
   private final LongSupplier connections;
   private final Supplier<String> auditLimit;
+  private final Probes probes;
+  private final VitalSigns vitalSigns;
   private final boolean isVolumeEncrypted;
   private final List<String> warnings;
 
@@ -84,18 +97,35 @@ public final class NodeStatuses {
       Supplier<NodeConfig> config,
       Sources sources,
       RequestCounts tally,
-      LongSupplier sentBytes,
+      Peers peers,
       LongSupplier connections,
-      Supplier<String> auditLimit) {
+      Supplier<String> auditLimit,
+      Probes probes) {
+    this.probes = probes;
     this.auditLimit = auditLimit;
     this.config = config;
     this.sources = sources;
     this.tally = tally;
-    this.sentBytes = sentBytes;
+    this.sentBytes = peers::sentBytes;
     this.connections = connections;
     this.warnings = LastingPlaces.warnings(config.get().data(), Logbooks.here());
     this.isVolumeEncrypted = Volumes.isEncrypted(config.get().data());
     this.disk = sample(config.get(), sources);
+    var meter =
+        new VitalsMeter(
+            sources.replica().writeFlow(),
+            tally.identities(),
+            probes.syncs(),
+            () -> sources.procedureMeters().reruns() + tally.failures(ErrorCode.CONFLICT),
+            () -> disk.engine().writesSlowed());
+    vitalSigns =
+        new VitalSigns(
+            config.get().name(), sources.replica(), meter, tally.notes(), new PeersVitals(peers));
+  }
+
+  /** Whoever made this starts and closes them. */
+  public VitalSigns vitalSigns() {
+    return vitalSigns;
   }
 
   /** A member as the configuration has it. */
@@ -130,6 +160,7 @@ public final class NodeStatuses {
       return status;
     }
     NodeStatus.Builder shown = status.toBuilder().clearWarnings();
+    shown.setVitals(VitalSigns.shownTo(caller, status.getVitals()));
     shown.getCountersBuilder().clearTables();
     shown
         .getApplicationsBuilderList()
@@ -142,7 +173,7 @@ public final class NodeStatuses {
     tally.eventReaders().noteCommitted(sources.replica().replicaStatus().committed().seqno());
   }
 
-  /** The status for this caller, with the traffic if it has asked. */
+  /** The status for this caller, with whatever else it has asked for. */
   NodeStatus answer(Principal caller, StatusRequest request, NodeStatus status) {
     NodeStatus.Builder shown = shownTo(caller, status).toBuilder();
     if (request.getTraffic()) {
@@ -154,6 +185,21 @@ public final class NodeStatuses {
           .addAllIdentities(tally.identities().shownTo(caller))
           .addAllProcedures(
               caller.role() == Role.MEMBER ? List.of() : sources.procedureMeters().counts());
+    }
+    if (request.hasExplain()) {
+      shown.setExplanation(vitalSigns.explain(caller, request.getExplain()));
+    }
+    if (request.getSupport()) {
+      if (!caller.readsEverything()) {
+        throw TidemarkException.forbidden("only an administrator or an auditor may take a bundle");
+      }
+      shown
+          .getSupportBuilder()
+          .putAllMachine(SupportFacts.machine(config.get()))
+          .setMetrics(SupportFacts.bounded(probes.scrape(Optional.of(status))))
+          .setThreads(SupportFacts.threads())
+          .addAllHistory(vitalSigns.history())
+          .addAllWarnings(warnings);
     }
     return shown.build();
   }
@@ -186,6 +232,9 @@ public final class NodeStatuses {
         NodeStatus.newBuilder()
             .setNode(node.name())
             .setClusterId(node.cluster())
+            .setRelease(RELEASE)
+            .setVitals(vitalSigns.latest())
+            .addAllPeersVitals(vitalSigns.ofPeers())
             .setSigns(Attestor.signs(replicaStatus))
             .setVolumeEncrypted(isVolumeEncrypted)
             .addAllWarnings(warnings)
