@@ -104,6 +104,7 @@ class WatchdogTest {
         };
     var submission =
         new Submission(write, new Share(new ElectionBacklog()), Submission.ANY_TERM, nanos);
+    submission.startedNanos = nanos;
     runner.begin(List.of(new Execution(submission, Execution.Mode.LEADING)), 1, nanos);
     runner.run();
   }

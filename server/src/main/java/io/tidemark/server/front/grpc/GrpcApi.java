@@ -38,6 +38,7 @@ import io.tidemark.wire.v1.HeadRequest;
 import io.tidemark.wire.v1.HistoryReply;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.IndexRequest;
+import io.tidemark.wire.v1.LookUpOfRequest;
 import io.tidemark.wire.v1.LookUpRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.NotariseReply;
@@ -116,6 +117,11 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   @Override
   public void lookUp(LookUpRequest request, StreamObserver<WriteReply> reply) {
     unary(Request.newBuilder().setLookUp(request), Reply::getWrite, reply);
+  }
+
+  @Override
+  public void lookUpOf(LookUpOfRequest request, StreamObserver<WriteReply> reply) {
+    unary(Request.newBuilder().setLookUpOf(request), Reply::getWrite, reply);
   }
 
   @Override

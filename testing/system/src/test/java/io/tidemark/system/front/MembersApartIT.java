@@ -133,6 +133,9 @@ class MembersApartIT {
           "transfer_leader {}",
           "recover { accept_risk: true }",
           "found {}",
+          "look_up_of { identity: 'alpha' request_id: 'own' }",
+          "status { explain { identity: 'alpha' request_id: 'own' } }",
+          "status { support: true }",
           "change_member { kind: REMOVE name: 'west-1' }",
           "report_act { act: 'export' }",
           "revoke { name: 'alpha' }");
