@@ -2,6 +2,7 @@ package io.tidemark.cli.slowness;
 
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.errorprone.annotations.FormatMethod;
+import com.google.errorprone.annotations.FormatString;
 import java.util.List;
 import java.util.Locale;
 
@@ -29,7 +30,7 @@ public record Cause(Kind kind, List<String> subjects, String text) {
   }
 
   @FormatMethod
-  static Cause of(Kind kind, String subject, String format, Object... figures) {
+  static Cause of(Kind kind, String subject, @FormatString String format, Object... figures) {
     return new Cause(kind, List.of(subject), String.format(Locale.ROOT, format, figures));
   }
 

@@ -127,9 +127,13 @@ public final class Diagnosis {
 
   private static Optional<Cause> processor(String node, Vitals own) {
     if (isPaused(own)) {
-      String text = "%s's processor: the process stands still for %d%% of the time";
       return Optional.of(
-          new Cause(Kind.PROCESSOR, List.of(node), text.formatted(node, own.getPausedPercent())));
+          Cause.of(
+              Kind.PROCESSOR,
+              node,
+              "%s's processor: the process stands still for %d%% of the time",
+              node,
+              own.getPausedPercent()));
     }
     return isCrowded(own) && own.getBusyPercent() < FULL_PERCENT
         ? Optional.of(
@@ -257,7 +261,7 @@ public final class Diagnosis {
         vitals.keySet().stream()
             .filter(
                 each ->
-                    gate == Gate.EXECUTION || gate == Gate.BEHIND
+                    (gate == Gate.EXECUTION || gate == Gate.BEHIND)
                         ? each.equals(node)
                         : of(each).getLeads())
             .filter(each -> of(each).getBusyPercent() >= FULL_PERCENT)

@@ -45,6 +45,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ public final class Front implements AutoCloseable {
    *
    * @param config the latest configuration, in which members' URLs may change
    * @param peers whose forwarding lane the front opens
+   * @param pausedNanos for how long the process has been kept from running
    */
   public record Parts(
       Supplier<NodeConfig> config,
@@ -70,7 +72,8 @@ public final class Front implements AutoCloseable {
       Attestor attestor,
       OrderIntake orders,
       Peers peers,
-      PrometheusMeterRegistry registry) {}
+      PrometheusMeterRegistry registry,
+      LongSupplier pausedNanos) {}
 
   private final ReplicaService replica;
   private final EventLoopGroup loops;
@@ -116,7 +119,8 @@ public final class Front implements AutoCloseable {
             parts.peers(),
             this::connections,
             admission::auditLimit,
-            probes);
+            probes,
+            parts.pausedNanos());
     acts = new AuditedRequests(parts.config().get(), parts.sources(), parts.attestor());
     operations =
         new Operations(

@@ -109,6 +109,8 @@ final class Assembly implements AutoCloseable {
   /** The core's {@code isOnlyRelease}, for other threads. */
   private volatile boolean isOnlyRelease;
 
+  private LongSupplier pausedNanos = () -> 0;
+
   /** Takes over {@code storage}. If a part fails to start, those before it are stopped. */
   Assembly(
       NodeConfig config,
@@ -270,7 +272,15 @@ final class Assembly implements AutoCloseable {
           own(
               Front.start(
                   new Front.Parts(
-                      () -> this.config, tls, sources, heads, attestor, orders, peers, meters)));
+                      () -> this.config,
+                      tls,
+                      sources,
+                      heads,
+                      attestor,
+                      orders,
+                      peers,
+                      meters,
+                      pausedNanos)));
       // Clients can now show their heads, before a roll call or an election goes by old disks.
       core.onClientPortOpen();
     } catch (IOException | RuntimeException e) {
@@ -404,6 +414,7 @@ final class Assembly implements AutoCloseable {
                 archive::evidence,
                 placing::preference,
                 onFailure));
+    pausedNanos = environment::pausedNanos;
     var replica =
         new Replica(
             settings,

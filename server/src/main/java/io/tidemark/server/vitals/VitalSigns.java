@@ -29,19 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes this node's vitals once a second, on a thread that waits for neither the disk nor the core.
- * In between it takes short naps. Whatever it oversleeps is time in which the whole process stood
- * still, be it for its host, its control group or its collector.
  */
 public final class VitalSigns implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(VitalSigns.class);
-
-  /** A long nap only notices pauses. For a second after one, short naps measure them. */
-  private static final long LONG_NAP_NANOS = Duration.ofMillis(50).toNanos();
-
-  private static final long SHORT_NAP_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** Waking this late is ordinary on a busy machine. */
-  private static final long TOLERANCE_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final long LOOK_NANOS = Duration.ofMillis(100).toNanos();
   private static final long READING_NANOS = Duration.ofSeconds(1).toNanos();
@@ -62,7 +52,6 @@ public final class VitalSigns implements AutoCloseable {
   private @Nullable Report report;
   private long appliedAtLastLook;
   private boolean areCommitsSlow;
-  private long pausedNanos;
 
   public VitalSigns(
       String self, ReplicaService replica, VitalsMeter meter, WriteNotes notes, PeersVitals peers) {
@@ -130,28 +119,15 @@ public final class VitalSigns implements AutoCloseable {
   }
 
   private void run() {
-    long lookedNanos = System.nanoTime();
-    long readNanos = lookedNanos;
-    long oversleptNanos = lookedNanos;
+    long readNanos = System.nanoTime();
     while (!thread.isInterrupted()) {
-      long startNanos = System.nanoTime();
-      long napNanos =
-          startNanos - oversleptNanos < READING_NANOS ? SHORT_NAP_NANOS : LONG_NAP_NANOS;
-      LockSupport.parkNanos(napNanos);
+      LockSupport.parkNanos(LOOK_NANOS);
       long nowNanos = System.nanoTime();
-      long lateNanos = nowNanos - startNanos - napNanos;
-      if (lateNanos > TOLERANCE_NANOS) {
-        pausedNanos += lateNanos;
-        oversleptNanos = nowNanos;
-      }
+      boolean isReadingDue = nowNanos - readNanos >= READING_NANOS;
+      readNanos = isReadingDue ? nowNanos : readNanos;
       try {
         takeReport();
-        if (nowNanos - lookedNanos >= LOOK_NANOS) {
-          lookedNanos = nowNanos;
-          boolean isReadingDue = nowNanos - readNanos >= READING_NANOS;
-          readNanos = isReadingDue ? nowNanos : readNanos;
-          look(isReadingDue);
-        }
+        look(isReadingDue);
       } catch (RuntimeException e) {
         LOG.debug("The vitals were not taken", e);
       }
@@ -167,9 +143,8 @@ public final class VitalSigns implements AutoCloseable {
       asked = replica.report();
     }
     if (isReadingDue && report != null) {
-      latest = seconds.add(meter.read(self, report, pausedNanos));
+      latest = seconds.add(meter.read(self, report));
       history.add(latest, status.committed());
-      pausedNanos = 0;
       peers.tell(
           report.members().stream().map(Overview.Member::name).filter(not(self::equals)).toList(),
           latest);

@@ -32,6 +32,7 @@ public final class VitalsMeter {
   private final IdentityCounts identities;
   private final Timer syncs;
   private final LongSupplier lostRaces;
+  private final LongSupplier pausedNanos;
   private final BooleanSupplier isEngineBehind;
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final CoreWaits coreWaits = new CoreWaits();
@@ -50,16 +51,18 @@ public final class VitalsMeter {
       IdentityCounts identities,
       Timer syncs,
       LongSupplier lostRaces,
+      LongSupplier pausedNanos,
       BooleanSupplier isEngineBehind) {
     this.flow = flow;
     this.identities = identities;
     this.syncs = syncs;
     this.lostRaces = lostRaces;
+    this.pausedNanos = pausedNanos;
     this.isEngineBehind = isEngineBehind;
   }
 
-  /** The vitals since the last call, in which the process stood still for so long. */
-  Vitals read(String self, Report report, long pausedNanos) {
+  /** The vitals since the last call. */
+  Vitals read(String self, Report report) {
     long nowNanos = System.nanoTime();
     double seconds = (nowNanos - readNanos) / 1e9;
     readNanos = nowNanos;
@@ -72,7 +75,7 @@ public final class VitalsMeter {
             .setSpanMs((int) (seconds * 1000))
             .setLeads(report.replicaStatus().leading())
             .setBusyPercent(Math.max(busy, flow.sequencerPercent()))
-            .setPausedPercent(percent((double) pausedNanos, seconds))
+            .setPausedPercent(percent(growth("pauses", (double) pausedNanos.getAsLong()), seconds))
             .setCrowdedPercent(percent((double) coreWaits.takeLongestNanos(), seconds))
             .setSyncMicros(synced == 0 ? 0 : (long) (syncNanos / synced / 1000))
             .setEngineBehind(isEngineBehind.getAsBoolean())

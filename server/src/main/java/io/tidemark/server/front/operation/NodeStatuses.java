@@ -100,7 +100,8 @@ public final class NodeStatuses {
       Peers peers,
       LongSupplier connections,
       Supplier<String> auditLimit,
-      Probes probes) {
+      Probes probes,
+      LongSupplier pausedNanos) {
     this.probes = probes;
     this.auditLimit = auditLimit;
     this.config = config;
@@ -117,6 +118,7 @@ public final class NodeStatuses {
             tally.identities(),
             probes.syncs(),
             () -> sources.procedureMeters().reruns() + tally.failures(ErrorCode.CONFLICT),
+            pausedNanos,
             () -> disk.engine().writesSlowed());
     vitalSigns =
         new VitalSigns(
