@@ -55,7 +55,11 @@ final class AnswerTimes {
 
   private static final long LONGEST_AVOIDANCE_NANOS = SECONDS.toNanos(16);
 
-  private record Avoidance(long untilNanos, long lengthNanos) {}
+  /** What is known of a node that was left is forgotten this long after its avoidance. */
+  private static final long MEMORY_NANOS = SECONDS.toNanos(16);
+
+  /** {@code waitNanos} is what a write took there at the end, without the way. */
+  private record Departure(long avoidedUntilNanos, long nextAvoidanceNanos, long waitNanos) {}
 
   /** What a look needs to know of the client's present choice. */
   interface Choice {
@@ -82,7 +86,7 @@ final class AnswerTimes {
   private final Lateness lateness;
   private final RandomGenerator random;
   private final Choice choice;
-  private final Map<Link, Avoidance> avoided = new HashMap<>();
+  private final Map<Link, Departure> departures = new HashMap<>();
 
   /** The others that were pinged in the look that is open. */
   private final List<Link> asked = new ArrayList<>();
@@ -150,13 +154,19 @@ final class AnswerTimes {
 
   /** Whether this client has lately left the node for being slow. */
   boolean isAvoided(Link link) {
-    Avoidance avoidance = avoided.get(link);
-    return avoidance != null && alarm.now() < avoidance.untilNanos();
+    Departure left = departures.get(link);
+    return left != null && alarm.now() < left.avoidedUntilNanos();
   }
 
   /** How much longer than it need the home takes, by its own word or by this client's writes. */
   private long delayAt(Link home) {
     if (!home.equals(watched) || watchedTerm != nodes.term()) {
+      if (watched != null
+          && watched.isOverdue()
+          && !isAvoided(watched)
+          && watchedTerm == nodes.term()) {
+        leave(watched, false);
+      }
       watched = home;
       watchedTerm = nodes.term();
       leastNanos = Long.MAX_VALUE;
@@ -178,6 +188,7 @@ final class AnswerTimes {
     nextLookNanos = alarm.now() + random.nextLong(2 * MEAN_LOOK_GAP_NANOS);
     delayAtLookNanos = delayNanos;
     reluctance = random.nextDouble();
+    departures.values().removeIf(left -> alarm.now() - left.avoidedUntilNanos() > MEMORY_NANOS);
     for (Link link : nodes.links()) {
       // The leader's handicap depends on its load, which only its pong can tell.
       long leastExtraNanos =
@@ -212,8 +223,8 @@ final class AnswerTimes {
                   <= waitNanos(home) + lagNanos(home) + detourNanos(home, beyond);
       spare = helps ? beyond : null;
     }
-    if (quickest != null && Math.min(gainNanos(home, quickest), delayNanos) > URGENT_NANOS) {
-      avoid(home);
+    if (quickest != null) {
+      leave(home, Math.min(gainNanos(home, quickest), delayNanos) > URGENT_NANOS);
     }
     if (quickest != null || isOver) {
       asked.clear();
@@ -248,41 +259,58 @@ final class AnswerTimes {
   private long gainNanos(Link home, Link other) {
     return choice.areWaitsMisleading()
         ? lagNanos(home) - lagNanos(other) - 2 * detourNanos(home, other) - handicapNanos(other)
-        : answerNanosAtHome(home) - answerNanos(other, home);
+        : answerNanosAtHome(home, other) - answerNanos(other, home);
   }
 
-  private void avoid(Link link) {
-    avoided.values().removeIf(old -> alarm.now() - old.untilNanos() > LONGEST_AVOIDANCE_NANOS);
-    Avoidance last = avoided.get(link);
-    long lengthNanos =
-        last == null
-            ? FIRST_AVOIDANCE_NANOS
-            : Math.min(2 * last.lengthNanos(), LONGEST_AVOIDANCE_NANOS);
-    avoided.put(link, new Avoidance(alarm.now() + lengthNanos, lengthNanos));
+  private void leave(Link link, boolean inHaste) {
+    Departure last = departures.get(link);
+    long nanos = last == null ? FIRST_AVOIDANCE_NANOS : last.nextAvoidanceNanos();
+    long waitNanos = Math.max(waitNanos(link), ownWaitNanos(link));
+    departures.put(
+        link,
+        new Departure(
+            alarm.now() + (inHaste ? nanos : 0),
+            inHaste ? Math.min(2 * nanos, LONGEST_AVOIDANCE_NANOS) : nanos,
+            link.isOverdue() ? Math.max(waitNanos, lateness.timeoutNanos()) : waitNanos));
   }
 
   /**
    * Identities take turns on a node, so its mean may be far above what this client's writes take.
    */
-  private long answerNanosAtHome(Link home) {
+  private long answerNanosAtHome(Link home, Link other) {
+    long waitNanos = waitNanos(home);
+    if (waitNanos == 0) {
+      // This client's calls may be slow anywhere, so they count only against a node that is timed.
+      waitNanos =
+          Math.max(unqueuedWaitNanos(home, home), waitNanos(other) == 0 ? 0 : ownWaitNanos(home));
+    }
     long tripNanos = hasAnswered(home) ? home.lastTripNanos() : alarm.now() - lookedAtNanos;
     long ownNanos = home.exchange().longestWaitNanos(alarm.now());
-    long writeNanos =
-        waitNanos(home) == 0
-            ? tripNanos + unqueuedWaitNanos(home, home)
-            : tripNanos + waitNanos(home);
-    return (ownNanos == 0 ? writeNanos : Math.min(writeNanos, ownNanos + NOISE_NANOS))
-        + readNanos(home);
+    long mostNanos = ownNanos == 0 ? Long.MAX_VALUE : ownNanos + NOISE_NANOS;
+    return Math.min(tripNanos + waitNanos, mostNanos) + readNanos(home);
   }
 
   private long answerNanos(Link link, Link home) {
-    long waitNanos = waitNanos(link);
-    if (waitNanos == 0) {
-      waitNanos = leads(link) ? leastWaitOfFollowers() : 0;
+    long waitNanos = waitNanos(link) > 0 ? waitNanos(link) : presumedWaitNanos(link, home);
+    return link.lastTripNanos() + waitNanos + readNanos(link);
+  }
+
+  /**
+   * For a node that has too few writes to tell. One that this client has lately left is presumed to
+   * be as slow as it was then, or a lone client would go round a cluster that is slow as a whole.
+   */
+  private long presumedWaitNanos(Link link, Link home) {
+    Departure left = departures.get(link);
+    long knownNanos = leads(link) ? leastWaitOfFollowers() : 0;
+    if (left != null) {
+      // But no slower than the home is now, as the cause may have been common to all, and be over.
+      knownNanos = Math.min(left.waitNanos(), Math.max(waitNanos(home), ownWaitNanos(home)));
     }
-    return link.lastTripNanos()
-        + (waitNanos == 0 ? unqueuedWaitNanos(link, home) : waitNanos)
-        + readNanos(link);
+    return Math.max(knownNanos, unqueuedWaitNanos(link, home));
+  }
+
+  private long ownWaitNanos(Link link) {
+    return Math.max(0, link.exchange().standingWaitNanos(alarm.now()) - link.roundTripNanos());
   }
 
   private long readNanos(Link link) {

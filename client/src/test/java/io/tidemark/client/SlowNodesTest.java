@@ -9,6 +9,7 @@ import io.tidemark.client.ModelCluster.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -117,6 +118,43 @@ class SlowNodesTest {
     assertThat(elsewhere).isZero();
     write(2000);
     assertThat(one.requests).hasSizeBetween(1400, 2600);
+  }
+
+  @Test
+  void aLoneClientTriesEachNodeOfAClusterThatIsSlowAsAWholeAndThenSettles() {
+    cluster.run(1000);
+    leader.reportLoad(90);
+    List<Node> served = new ArrayList<>();
+    for (int millis = 0; millis < 20_000; millis += 5) {
+      if (millis == 1000) {
+        all.forEach(node -> node.commitNanos += MILLISECONDS.toNanos(300));
+      }
+      all.forEach(node -> node.requests.clear());
+      var _ = clients.getFirst().writeAsync(ClientFixture.put());
+      cluster.run(5);
+      if (millis >= 5000) {
+        all.stream().filter(node -> !node.requests.isEmpty()).forEach(served::add);
+      }
+    }
+
+    // A move from a far node to a near one shows as three, since their writes overtake each other.
+    assertThat(
+            IntStream.range(1, served.size()).filter(i -> !served.get(i).equals(served.get(i - 1))))
+        .hasSizeLessThanOrEqualTo(3);
+    assertThat(served.getLast()).isIn(one, other);
+  }
+
+  @Test
+  void aSlowNodeIsLeftThoughItHasTooFewWritesToKnowIt() {
+    one.timesWrites = false;
+    one.reportWait(0);
+    for (int step = 0; step < 60; step++) {
+      one.commitNanos += MILLISECONDS.toNanos(1); // So gradually that no answer is overdue.
+      write(100);
+    }
+
+    write(2000);
+    assertThat(one.requests.size()).isLessThan(200);
   }
 
   @Test

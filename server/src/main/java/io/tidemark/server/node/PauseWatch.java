@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import io.tidemark.store.os.Scheduler;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -29,6 +30,7 @@ final class PauseWatch implements AutoCloseable {
   }
 
   private void run() {
+    Scheduler.takeShortTurns();
     long total = 0;
     long wokeAtNanos = System.nanoTime();
     while (!closed) {
