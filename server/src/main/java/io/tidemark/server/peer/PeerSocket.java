@@ -103,7 +103,7 @@ final class PeerSocket implements EpollIoHandle {
     this.engine = engine;
     this.loop = loop;
     this.listener = listener;
-    window = new SendWindow(channel);
+    window = new SendWindow(() -> TcpState.of(channel));
   }
 
   /** Begins to read, first from what the channel had decrypted and what it had only received. */
@@ -142,7 +142,7 @@ final class PeerSocket implements EpollIoHandle {
   synchronized double load(int moreBytes, long maxBacklogBytes) {
     return !open || backlogBytes > maxBacklogBytes
         ? Double.MAX_VALUE
-        : window.load(backlogBytes + unsent.length + moreBytes);
+        : window.load(backlogBytes + unsent.length + moreBytes, System.nanoTime());
   }
 
   /** How much one packet carries. */
