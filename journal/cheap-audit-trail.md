@@ -34,7 +34,7 @@ Gets, scans, history and the feed all unpack, and so exports do too. A retired r
 | Flush, with RocksDB's own | 2.8 | 8.9 | 5.3 |
 | Looking up what a write replaced | 0.05 | 2.6 | 2.7 |
 
-**A wrong guess:** that the executor sent "this key was absent" along with the row. It asked for that look-up only after the run's look-ups were over, so every replica made its own, for a key that is unique.
+**A wrong guess:** that the executor sent "this key was absent" along with the row. It asked for that look-up only after the run's look-ups were over, so every replica made its own, for a key that is unique. The row is now marked as new.
 
 ## What is left
 

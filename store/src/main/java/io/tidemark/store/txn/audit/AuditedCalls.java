@@ -14,11 +14,17 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 
 /** Gives a write its row in the audit trail. The two commit together, or not at all. */
 public final class AuditedCalls {
   private static final StoredTable TRAIL = new StoredTable(Act.TABLE);
+
+  /** Takes rows that do not count against the transaction's limits. */
+  @FunctionalInterface
+  public interface Rows {
+    /** No replica looks for the value that a key had before, if it {@code isNew}. */
+    void put(StoredKey key, byte[] value, boolean isNew);
+  }
 
   private record Written(String table, String key) {}
 
@@ -33,7 +39,6 @@ public final class AuditedCalls {
    * nothing, so the row causes no conflict.
    *
    * @param accesses those of the run
-   * @param put adds a row that does not count against the transaction's limits
    */
   public static void record(
       Request request,
@@ -41,7 +46,7 @@ public final class AuditedCalls {
       boolean hasWritten,
       StoredTransaction tx,
       List<KeyAccess> accesses,
-      BiConsumer<StoredKey, byte[]> put) {
+      Rows rows) {
     if (!request.isFromClient()) {
       return;
     }
@@ -52,21 +57,21 @@ public final class AuditedCalls {
       if (tx.isOnlyRelease()) {
         byte[] row =
             PackedCall.pack(request.caller(), request.serial(), procedure, arguments, accesses);
-        store(at, row, arguments.concat(tx.requestId()), put);
+        store(at, row, arguments.concat(tx.requestId()), rows);
       } else {
-        store(actOf(request, at, procedure, arguments), tx.requestId(), put);
+        store(actOf(request, at, procedure, arguments), tx.requestId(), rows);
       }
     } else if (request.operation() instanceof Operation.Commit commit && hasWritten) {
       List<Mutation> all = commit.mutations();
       List<Mutation> owned = all.stream().filter(AuditedCalls::mayBeAMembers).toList();
       if (!owned.isEmpty()) {
-        store(actOf(request, at, "write", keysOf(owned)), tx.requestId(), put);
+        store(actOf(request, at, "write", keysOf(owned)), tx.requestId(), rows);
       }
       // Rows stay for good, so an administrator's everyday traffic shares one for each minute.
       if (owned.size() < all.size()) {
         Instant minute = at.truncatedTo(ChronoUnit.MINUTES);
         Bytes tables = Json.write(Map.of("tables", tablesOf(all)));
-        store(actOf(request, minute, "writes", tables), Bytes.EMPTY, put);
+        store(actOf(request, minute, "writes", tables), Bytes.EMPTY, rows);
       }
     }
   }
@@ -94,13 +99,12 @@ public final class AuditedCalls {
   }
 
   /** Equal acts share a row unless {@code distinction} tells them apart. */
-  private static void store(Act act, Bytes distinction, BiConsumer<StoredKey, byte[]> put) {
-    store(act.at(), Json.write(act).array(), distinction, put);
+  private static void store(Act act, Bytes distinction, Rows rows) {
+    store(act.at(), Json.write(act).array(), distinction, rows);
   }
 
-  private static void store(
-      Instant at, byte[] row, Bytes distinction, BiConsumer<StoredKey, byte[]> put) {
+  private static void store(Instant at, byte[] row, Bytes distinction, Rows rows) {
     long unique = Act.hash(Bytes.wrap(row).concat(distinction)).asLong();
-    put.accept(TRAIL.key(Bytes.utf8(Act.key(at, unique))), row);
+    rows.put(TRAIL.key(Bytes.utf8(Act.key(at, unique))), row, !distinction.isEmpty());
   }
 }

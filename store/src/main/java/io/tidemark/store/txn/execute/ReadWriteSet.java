@@ -350,8 +350,9 @@ final class ReadWriteSet implements StoredReader {
   }
 
   /** Puts a row of the store's own at the end of a run, which may have used up its limits. */
-  void setBeyondLimits(StoredKey key, byte[] value) {
+  void setBeyondLimits(StoredKey key, byte[] value, boolean isNew) {
     KeyAccess access = access(key);
+    access.isFetched |= isNew;
     keysWritten++;
     bytesWritten += key.bytes().length + value.length;
     access.set(value);
