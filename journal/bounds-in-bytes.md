@@ -26,7 +26,7 @@ The main code of `store`, `replica`, `server`, `consensus` and `log` was searche
 | --- | --- | --- |
 | `AppendedRows`, for the tree, the index and `AppendsChunk` | 262,144 or a million transactions | 8 to 32 MiB |
 | Reads of the node's log and of the archive's chunks | | The caller's bound, counted unpacked |
-| `Archiver`'s chunks | 4 at once | 8 MiB each, which stay packed |
+| `Archiver`'s chunks | Up to 4 at once, by the heap | 8 MiB each, which stay packed |
 | The archive's caches of chunks and of ranges | | 64 and 32 MiB |
 | A state copy | 24 chunks in flight | 1 MiB each |
 | `CommittedTail`, `ReplayedSpans` | 16 and 64 spans | 32 and 8 MiB |
@@ -50,6 +50,11 @@ Counts of keys alone, as in `ForgottenPayments` and `Contention`, are bounded by
 | One transaction's postings | An indexer may post any number for a row, and a run ends only between transactions |
 | The record's unfinished files | About 30 MB each until a flush, whatever the heap |
 | Each feed with `from_archive` has a cache of its own | 64 MiB each. Only those who read everything may open one |
-| `AuditTrail` keeps 256 acts of each identity | An act's size was not checked |
 
-No test yet takes a history of the largest transactions through every path under a small heap.
+## The largest transactions under a small heap
+
+`LargestTransactionsIT` takes 72 transactions of nearly 8 MiB through a state copy, a rebuild of the index, receipts, a replay from the archive, retirement, a feed, events and a restore, with 512 MiB of heap.
+
+It first ran with 340 MiB, which is a third of a 1 GiB machine. Without an archive that passed. With one, a node died at the 19th transaction. The table above had called the archiver's four chunks bounded, and they were: but each may pass its 8 MiB by a whole entry, and exists three or four times while it is encoded, encrypted and read back. That was 150 MiB of the dump. Their number now follows the heap.
+
+The node then died at the 55th, with no culprit: the window had 95 MiB, and a dozen readers each held one or two batches. A heap of 40 such transactions is too small for that many stages, so the manual states 512 MiB.

@@ -175,7 +175,7 @@ public final class Archiver {
     this.log = log;
     this.host = host;
     this.delayNanos = delay.toNanos();
-    this.atOnce = new AtOnce(helpers, CHUNKS_AT_ONCE);
+    this.atOnce = AtOnce.withinHeap(helpers).atMost(CHUNKS_AT_ONCE);
     progress = new Progress(through, false, false, 0, 0);
     checkedAfter = through.seqno();
     waitingSinceNanos = host.nowNanos();
@@ -304,7 +304,7 @@ public final class Archiver {
     long reached = seqno;
     for (Span span : listed) {
       boolean follows = span.first() <= reached + 1 && span.last() > reached;
-      if (follows && !unreadable.contains(span) && chain.size() < CHUNKS_AT_ONCE) {
+      if (follows && !unreadable.contains(span) && chain.size() < atOnce.most()) {
         chain.add(span);
         reached = span.last();
       }
@@ -483,7 +483,7 @@ public final class Archiver {
     }
     long limit = endOfHoleAfter(through, listed);
     List<LogChunk> chunks = new ArrayList<>();
-    while (chunks.size() < CHUNKS_AT_ONCE) {
+    while (chunks.size() < atOnce.most()) {
       LogChunk chunk = cut(through, limit, CHUNK_BYTES);
       if (chunk == null || (chunk.bytes() < CHUNK_BYTES && !(overdue && chunks.isEmpty()))) {
         unfilled = chunk;

@@ -28,7 +28,11 @@ public record AtOnce(Executor helpers, int most) {
 
   /** As many as this process's heap allows. */
   public static AtOnce withinHeap(Executor helpers) {
-    return new AtOnce(helpers, Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_FOR_EACH, 2, 8));
+    return new AtOnce(helpers, Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_FOR_EACH, 1, 8));
+  }
+
+  AtOnce atMost(int requests) {
+    return new AtOnce(helpers, Math.min(most, requests));
   }
 
   <T, R> List<R> map(List<T> subjects, Request<T, R> request) throws IOException {

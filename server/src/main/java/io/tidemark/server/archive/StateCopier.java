@@ -199,7 +199,7 @@ public final class StateCopier {
    * writes.
    */
   private AtOnce pace() {
-    return isUrgent ? atOnce : new AtOnce(atOnce.helpers(), Math.min(atOnce.most(), 2));
+    return isUrgent ? atOnce : atOnce.atMost(2);
   }
 
   private RecordKeeping recordKeeping() {
