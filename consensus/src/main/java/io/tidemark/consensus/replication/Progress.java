@@ -29,6 +29,7 @@ public final class Progress {
   private final Inflights inflights;
   private final CatchUpLimit catchUp;
   private final FallbackRoute fallback;
+  private final LossyLink link;
   private final Timing timing;
   private final LagTimer lag;
   private final LagTimer applyLag;
@@ -58,6 +59,7 @@ public final class Progress {
     inflights = new Inflights(contact.name(), log.last().seqno(), settings, now);
     catchUp = new CatchUpLimit(settings, timing);
     fallback = new FallbackRoute(timing);
+    link = new LossyLink(timing);
     drift = new Drift(timing);
     anchorTerm = term - 1;
   }
@@ -160,6 +162,10 @@ public final class Progress {
 
   FallbackRoute fallback() {
     return fallback;
+  }
+
+  LossyLink link() {
+    return link;
   }
 
   CatchUpLimit catchUp() {

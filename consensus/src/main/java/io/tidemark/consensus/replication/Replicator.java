@@ -187,6 +187,12 @@ public final class Replicator {
           case OTHERS -> paths.thriftilyTo(to, entries, now);
         };
     sendNew(to, route, entries, now);
+    for (Progress follower : to) {
+      Route second = paths.secondTo(follower, now);
+      if (second != null) {
+        ship(second, entries);
+      }
+    }
   }
 
   private void sendNew(List<Progress> to, Route route, List<LogEntry> entries, long now) {
@@ -220,6 +226,7 @@ public final class Replicator {
   public void onAck(Progress follower, Ack ack, long now) {
     Inflights inflights = follower.inflights();
     inflights.onAck(ack, now);
+    paths.judgeLosses(follower, log.committed().seqno(), now);
     if (inflights.isStuck(timing.patience(), paths.isQueued(follower, now))) {
       // Those that wait for the same entry start over with it, and so share the new copies.
       long stuckAt = inflights.received();

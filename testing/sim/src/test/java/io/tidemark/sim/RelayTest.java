@@ -28,6 +28,13 @@ class RelayTest {
           .withInFlightBytes(ConsensusSettings.DEFAULT_IN_FLIGHT_BYTES)
           .withLog(new LogOptions(1 << 20, 1 << 26, 1 << 30));
 
+  /** One in each region, of which the nearer is 80 ms from the east. */
+  private static final Profile THREE_FAR_APART =
+      Profile.reference(3)
+          .withInFlightBytes(ConsensusSettings.DEFAULT_IN_FLIGHT_BYTES)
+          .withLog(new LogOptions(1 << 20, 1 << 26, 1 << 30))
+          .withDistance(4);
+
   // Ticks between two writes.
   private static final int SPARSE = 8;
   private static final int DENSE = 2;
@@ -190,6 +197,34 @@ class RelayTest {
 
     assertThat(figures.copies()).isLessThan(1.05);
     assertThat(figures.p99()).isLessThan(40 + 20);
+  }
+
+  @Test
+  void aVoterWithNoNeighbourGetsTwoCopiesWhileItsLinkLosesPackets() {
+    Figures calm = measure("lone voters, calm", THREE_FAR_APART, _ -> {});
+    Figures lossy = measure("lone voters, 1% of messages stall", THREE_FAR_APART, afterLosses());
+
+    assertThat(calm.copies()).isEqualTo(2);
+    assertThat(lossy.copies()).isBetween(2.9, 3.1);
+    assertThat(lossy.p99()).isLessThan(40 + 45);
+  }
+
+  @Test
+  void secondCopiesEndWhenTheLinkHasAQueue() {
+    Figures figures =
+        measure(
+            "lone voters, lossy and then slow",
+            THREE_FAR_APART,
+            afterLosses().andThen(onLongLinks(link -> link.throttle(130_000))));
+
+    assertThat(figures.copies()).isLessThan(2.3);
+    assertThat(figures.median()).isLessThan(40 + 10);
+  }
+
+  /** The links go on losing packets, and the leader has had time to notice. */
+  private static Consumer<Scenario> afterLosses() {
+    return onLongLinks(link -> link.losePackets(0.01))
+        .andThen(s -> run(s, s.leader(), SPARSE, ofSeconds(2)));
   }
 
   @Test
