@@ -1682,6 +1682,7 @@ components:
         account: {type: string}
         bank: {type: string}
         cycle: {type: string}
+        after_cycle: {type: string}
         since: {$ref: "#/components/schemas/Time"}
         until: {$ref: "#/components/schemas/Time"}
         cursor: {$ref: "#/components/schemas/Bytes"}

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
 import io.tidemark.api.Row;
@@ -55,6 +56,11 @@ public final class Snapshot implements AutoCloseable {
 
   public Optional<Row> get(String table, Bytes key) {
     return dispatcher.await(reads.get(table, key, View.at(version))).value();
+  }
+
+  /** Runs a procedure that only reads. The arguments are written as JSON. */
+  public Answer query(String query, Object arguments) {
+    return dispatcher.await(reads.query(query, Json.write(arguments), View.at(version)));
   }
 
   public Rows scan(String table, KeyRange range) {

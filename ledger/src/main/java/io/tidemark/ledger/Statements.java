@@ -41,13 +41,15 @@ public final class Statements {
 
   /**
    * Asks for the statement of either an {@code account} or a {@code bank}. Its span is a closed
-   * {@code cycle}, or lies between two times, either of which may be left open.
+   * {@code cycle}, or all that has followed one, or lies between two times, either of which may be
+   * left open.
    *
    * @param since starts with the first entry that is dated at or after this time
    * @param until ends before the first such entry, so that adjacent spans neither miss nor share
    *     any
    * @param cursor the {@code next} of the page before
    * @param limit the most entries in a page. With one, a page may be too large for a call
+   * @param afterCycle starts just after this cycle's close
    */
   public record Query(
       @Nullable String account,
@@ -56,7 +58,19 @@ public final class Statements {
       @Nullable Instant since,
       @Nullable Instant until,
       @Nullable Bytes cursor,
-      @Nullable Integer limit) {
+      @Nullable Integer limit,
+      @Nullable String afterCycle) {
+    public Query(
+        @Nullable String account,
+        @Nullable String bank,
+        @Nullable String cycle,
+        @Nullable Instant since,
+        @Nullable Instant until,
+        @Nullable Bytes cursor,
+        @Nullable Integer limit) {
+      this(account, bank, cycle, since, until, cursor, limit, null);
+    }
+
     public Query {
       if (limit != null) {
         Require.atLeast("limit", limit, 1);
@@ -76,6 +90,12 @@ public final class Statements {
           throw TidemarkException.badRequest("give a cycle or times, not both");
         }
       }
+      if (afterCycle != null) {
+        Require.cycle(afterCycle);
+        if (cycle != null || since != null || until != null) {
+          throw TidemarkException.badRequest("give after_cycle with no cycle or times");
+        }
+      }
       if (since != null && until != null && until.isBefore(since)) {
         throw TidemarkException.badRequest("until is before since");
       }
@@ -83,7 +103,7 @@ public final class Statements {
 
     /** The same question, for the page at this cursor. */
     public Query at(@Nullable Bytes next) {
-      return new Query(account, bank, cycle, since, until, next, limit);
+      return new Query(account, bank, cycle, since, until, next, limit, afterCycle);
     }
 
     /** The bank, or the account's. */
@@ -293,6 +313,8 @@ public final class Statements {
       previous = Cycles.previousClose(tx, close);
       position = previous == null ? position : BankRecords.Position.after(previous.seqno());
       end = close.version();
+    } else if (query.afterCycle() != null) {
+      position = BankRecords.Position.after(Cycles.find(tx, query.afterCycle()).version().seqno());
     } else if (query.since() != null) {
       position = records.before(millis(query.since()), Edges.countsFrom(tx, query.since()));
     }
@@ -313,7 +335,7 @@ public final class Statements {
   private static boolean foldsOpenings(Query query, @Nullable TxId previousClose) {
     return query.cycle() != null
         ? previousClose == null
-        : query.account() != null && query.since() == null;
+        : query.account() != null && query.since() == null && query.afterCycle() == null;
   }
 
   private static Place resume(Query query) {
@@ -332,7 +354,14 @@ public final class Statements {
   private static int question(Query query) {
     var asked =
         new Query(
-            query.account(), query.bank(), query.cycle(), query.since(), query.until(), null, null);
+            query.account(),
+            query.bank(),
+            query.cycle(),
+            query.since(),
+            query.until(),
+            null,
+            null,
+            query.afterCycle());
     return Json.write(asked).asUtf8().hashCode();
   }
 

@@ -2,10 +2,13 @@ package io.tidemark.cli.export;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Principal;
+import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.cli.export.Manifest.Scope;
+import io.tidemark.cli.ledger.CycleExport;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
 import io.tidemark.cli.user.SignatureOptions;
@@ -35,7 +38,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "export",
     description =
-        "Write every table at one version to a folder, as JSON lines with their hashes. Repeat it to carry on after a stop.")
+        "Write every table at one version to a folder, as JSON lines with their hashes. Repeat it to carry on after a stop. With --cycle, write one closed cycle as CSV.")
 public final class ExportCommand extends ClientCommand {
   /** What a run may leave if it is stopped before its first note of progress. */
   private static final Set<String> LEFTOVERS = Set.of(Export.LOCK, Export.PROGRESS + ".new");
@@ -65,6 +68,18 @@ public final class ExportCommand extends ClientCommand {
       description = "Check the folder against its hashes and its signature. Needs no cluster.")
   boolean check;
 
+  @Option(
+      names = "--cycle",
+      paramLabel = "NAME",
+      description = "Only this closed cycle's entries and balances, as CSV, however old it is.")
+  @Nullable String cycle;
+
+  @Option(
+      names = "--bank",
+      description =
+          "With --cycle, only this bank. Default: all for an auditor or admin, else yours.")
+  @Nullable String bank;
+
   @Mixin SignatureOptions signatures = new SignatureOptions();
 
   private record Summary(
@@ -77,6 +92,12 @@ public final class ExportCommand extends ClientCommand {
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
+    if (cycle != null) {
+      return exportCycle(cycle);
+    }
+    if (bank != null) {
+      throw new IllegalArgumentException("--bank needs --cycle");
+    }
     if (check && (at != null || recordAfter != null || recordThrough != null)) {
       throw new IllegalArgumentException("--check takes only the folder");
     }
@@ -108,6 +129,32 @@ public final class ExportCommand extends ClientCommand {
       remark(folder + " already holds a finished export, which is only checked");
     }
     return conclude(manifest, manifest.faultsIn(folder));
+  }
+
+  private Exit exportCycle(String name) throws IOException {
+    if (check || at != null || recordAfter != null || recordThrough != null) {
+      throw new IllegalArgumentException("--cycle takes only --bank and the folder");
+    }
+    Principal caller = principal();
+    if (caller.role() == Role.OPERATOR) {
+      throw TidemarkException.forbidden("an operator may not read the banks' entries");
+    }
+    String only = bank != null || caller.readsEverything() ? bank : caller.name();
+    try (Snapshot snapshot = client().pin(client().version(View.LINEARIZABLE))) {
+      CycleExport.Summary done = new CycleExport(snapshot, name, folder).write(only);
+      print(
+          done,
+          () ->
+              "%s holds %,d entries and %,d balances of %s, in the cycle %s that %s closed"
+                  .formatted(
+                      folder,
+                      done.entries(),
+                      done.accounts(),
+                      only == null ? "all banks" : only,
+                      name,
+                      done.txid()));
+    }
+    return Exit.OK;
   }
 
   private Manifest export() throws IOException, InterruptedException {
@@ -181,7 +228,8 @@ public final class ExportCommand extends ClientCommand {
       var _ = snapshot.scan(Declaration.TABLE.name(), KeyRange.ALL);
     } catch (TidemarkException e) {
       throw e.code() == ErrorCode.FORBIDDEN
-          ? TidemarkException.forbidden("only an auditor or an administrator may export")
+          ? TidemarkException.forbidden(
+              "only an auditor or an administrator may export every table; a member can give --cycle")
           : e;
     }
   }

@@ -1,11 +1,13 @@
 package io.tidemark.cli.ledger;
 
+import io.tidemark.cli.user.Text;
 import java.text.DateFormatSymbols;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a spreadsheet from reading a CSV's text as a formula, a number, a date or a boolean. */
 final class SpreadsheetText {
@@ -23,6 +25,11 @@ final class SpreadsheetText {
           .toList();
 
   private SpreadsheetText() {}
+
+  /** An identifier, or text that another bank chose, as a cell. */
+  static String cell(@Nullable String text) {
+    return text == null || text.isEmpty() ? "" : guarded(Text.printable(text));
+  }
 
   /** Puts an apostrophe before text such as {@code =1+1}, {@code 2.190} or {@code mar/1}. */
   static String guarded(String text) {

@@ -129,15 +129,13 @@ final class StatementCommand extends ClientCommand {
    * @param ended whether the version is known to have the whole span
    */
   private Statements.Query printSpan(
-      Statements.Query query, Snapshot pinned, boolean ended, StatementPrinter printer)
-      throws IOException {
+      Statements.Query query, Snapshot pinned, boolean ended, StatementPrinter printer) {
     List<Entry> waiting = new ArrayList<>();
     Consumer<Entry> listed = query.account() == null ? printer::entry : waiting::add;
-    View view = View.at(pinned.version());
-    Statements.Page page = pageOf(client().query(Ledger.STATEMENT, query, view));
+    Statements.Page page = pageOf(pinned.query(Ledger.STATEMENT, query));
     page.entries().forEach(listed);
     while (page.more()) {
-      page = pageOf(client().query(Ledger.STATEMENT, query.at(page.next()), view));
+      page = pageOf(pinned.query(Ledger.STATEMENT, query.at(page.next())));
       page.entries().forEach(listed);
     }
     // A span that has no entry yet may not have begun, and its opening balance may still change.

@@ -111,11 +111,7 @@ final class StatementPrinter {
 
   /** An identifier, or text that another bank chose. */
   private String text(@Nullable String text) {
-    if (text == null || text.isEmpty()) {
-      return "";
-    }
-    String printable = Text.printable(text);
-    return csv ? SpreadsheetText.guarded(printable) : printable;
+    return csv || text == null ? SpreadsheetText.cell(text) : Text.printable(text);
   }
 
   private void line(@Nullable Object... cells) {

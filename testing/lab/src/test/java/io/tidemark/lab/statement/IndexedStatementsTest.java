@@ -126,6 +126,34 @@ class IndexedStatementsTest {
   }
 
   @Test
+  void whatFollowsACycleIsTheRestOfTheWholeStatement() {
+    start(8, 100);
+    trade(200);
+    TxId close = ledger.call(OPERATOR, Ledger.CLOSE, new Close("cut"));
+    trade(200);
+    ledger.index();
+    ledger.retireThrough(new TxId(close.term(), close.seqno() + 50));
+
+    for (String name : List.of("a", "a/EUR0")) {
+      TxId head = ledger.store.head();
+      Statements.Query whole = query(name, null, null, null, 17);
+      var rest =
+          new Statements.Query(whole.account(), whole.bank(), null, null, null, null, 17, "cut");
+      var after = ledger.statement(rest, head, random::nextBoolean);
+
+      assertThat(after.entries())
+          .isNotEmpty()
+          .isEqualTo(
+              ledger.statement(whole, head, () -> true).entries().stream()
+                  .filter(entry -> entry.txid().compareTo(close) > 0)
+                  .toList());
+      assertThat(after.opening())
+          .isEqualTo(
+              ledger.statement(query(name, "cut", null, null, 17), head, () -> true).closing());
+    }
+  }
+
+  @Test
   void aCyclesStatementIsProvisionalUntilItsCloseIsCommitted() {
     start(3, 100);
     TxId close =

@@ -44,6 +44,7 @@ import io.tidemark.wire.v1.Traffic;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -294,6 +295,58 @@ class OperatorDayIT {
     assertThat(printed("ledger", "statement", "client", "--cycle=two", "--json"))
         .hasSize(2)
         .endsWith("{\"opening\":{\"EUR\":101},\"closing\":{\"EUR\":110}}");
+  }
+
+  @Test
+  void aCyclesExportNeverChangesAndHasOnlyWhatItsReaderMayRead(@TempDir Path folder)
+      throws IOException {
+    try (TidemarkClient giver = bank("giver")) {
+      open("taker");
+      run(operator, Ledger.CLOSE, new Close("eve"));
+      run(
+          giver,
+          Ledger.TRANSFER,
+          new Transfer("giver/1", "taker/1", 9, "EUR", "=a,\"b\"\n", "007"));
+      run(giver, Ledger.HOLD, new Hold("giver/h", "giver/1", "taker/1", 5, "EUR", null, null));
+      run(operator, Ledger.CLOSE, new Close("day"));
+      printed("export", "--cycle=day", "--as=giver", folder + "/early");
+
+      var late = new Open.NewAccount("giver/late", "EUR", 40, null);
+      run(operator, Ledger.OPEN, new Open(List.of(late)));
+      run(operator, Ledger.LIMIT, new Limit("giver/1", 500));
+      run(giver, Ledger.TRANSFER, new Transfer("giver/1", "giver/late", 300, "EUR", null));
+    }
+    printed("export", "--cycle=day", "--bank=giver", folder + "/late");
+    printed("export", "--cycle=day", folder + "/all");
+
+    for (String file : List.of("entries.csv", "balances.csv")) {
+      assertThat(folder.resolve("late/" + file))
+          .hasSameBinaryContentAs(folder.resolve("early/" + file));
+    }
+    assertThat(Files.readAllLines(folder.resolve("early/balances.csv")))
+        .containsExactly(
+            "\uFEFFcycle,bank,account,currency,opening,closing,entries",
+            "day,giver,giver/1,EUR,100,91,1");
+    assertThat(Files.readAllLines(folder.resolve("early/entries.csv")))
+        .hasSize(2)
+        .last()
+        .asString()
+        .containsPattern(
+            "^day,giver,'(\\d+)\\.(\\d+),\\1,\\2,[-\\d]{10} [:.\\d]{12},transfer,giver/1,taker/1,-9,EUR,")
+        .endsWith(",'007,\"'=a,\"\"b\"\"\\x0a\"");
+    assertThat(Files.readAllLines(folder.resolve("all/balances.csv")))
+        .contains("day,giver,giver/1,EUR,100,91,1", "day,taker,taker/1,EUR,100,109,1");
+    String dir = "--dir=" + cluster.folder().root();
+    for (String refused :
+        List.of(
+            "--cycle=day --as=giver --bank=taker %s/refused",
+            "--cycle=day --as=operator %s/refused",
+            "--cycle=never %s/refused",
+            "--cycle=eve %s/early")) {
+      String command = "export " + dir + " " + refused.replace("%s", folder.toString());
+      assertThat(Main.commandLine().execute(command.split(" ", -1))).as(refused).isNotZero();
+    }
+    assertThat(folder.resolve("refused")).doesNotExist();
   }
 
   @Test

@@ -170,6 +170,11 @@ class RetirementIT {
                       .hasToString(
                           "{\"opening\":{\"EUR\":1000007},\"closing\":{\"EUR\":1000008}}"));
 
+      shell.ok("tidemark export --dir c --as south --cycle two two");
+      assertThat(folder.resolve("two/balances.csv"))
+          .content()
+          .contains("two,south,south/b,EUR,1000007,1000008,1");
+
       assertOnlyAnAdminForgetsAndUndatedIdsAreThenRefused(admin, north);
       shell.ok("tidemark compare --dir c");
 
