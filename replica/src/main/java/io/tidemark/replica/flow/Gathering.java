@@ -2,28 +2,38 @@ package io.tidemark.replica.flow;
 
 /**
  * For how long the writes of a stream may wait for each other, so that they share wake-ups and
- * messages. It is a small part of what a commit takes, and a larger one on a node that is short of
- * cores. A longer wait makes the node less busy, and is not counted in the commit's time, so it
- * never feeds itself (journal/stretched-beats.md).
+ * messages. With cores to spare, that is until a few have come. The busier the cores are, the
+ * longer it is, up to a part of what a commit takes. A longer wait makes the node less busy, and is
+ * not counted in the commit's time, so it never feeds itself (journal/stretched-beats.md).
  *
- * @param usualNanos the wait on a node with cores to spare; zero if commits are too quick for any
- * @param stretchNanos what the node's load adds to it
+ * @param leastNanos the wait of the densest stream
+ * @param mostNanos that of the thinnest; zero if commits are too quick for any
+ * @param stretchNanos what a node that is short of cores adds to each
  */
-public record Gathering(long usualNanos, long stretchNanos) {
-  public static final Gathering NONE = new Gathering(0, 0);
+public record Gathering(long leastNanos, long mostNanos, long stretchNanos) {
+  public static final Gathering NONE = new Gathering(0, 0, 0);
 
-  private static final int USUAL_PER_COMMIT = 20;
-  private static final long LONGEST_USUAL_NANOS = 1_000_000;
+  /** Fewer writes in the longest wait are no stream. */
+  private static final int FEWEST_WRITES = 2;
 
-  /** A shorter wait would spare no wake-up. */
-  private static final long SHORTEST_USUAL_NANOS = 400_000;
+  /** Waiting for more than this many would save a sixth of their time at most. */
+  private static final int ENOUGH_WRITES = 8;
+
+  private static final int WAITS_PER_COMMIT = 20;
+  private static final long LONGEST_WAIT_NANOS = 1_000_000;
+
+  /** If even a thin stream could wait no longer, it would be spared no wake-up. */
+  private static final long WORTHWHILE_NANOS = 400_000;
+
+  private static final long SHORTEST_WAIT_NANOS = 250_000;
 
   /** It bounds what callers lose who wait for each answer before they send again. */
   private static final int STRETCHES_PER_COMMIT = 4;
 
   private static final long LONGEST_STRETCH_NANOS = 6_000_000;
 
-  private static final int ROOMY_PERCENT = 70;
+  private static final int ROOMY_PERCENT = 60;
+  private static final int BUSY_PERCENT = 75;
   private static final int FULL_PERCENT = 90;
 
   /**
@@ -33,16 +43,26 @@ public record Gathering(long usualNanos, long stretchNanos) {
    * @param loadPercent for how much of the time the node's cores have lately been busy
    */
   public static Gathering of(long commitNanos, int loadPercent) {
-    long usual = Math.min(commitNanos / USUAL_PER_COMMIT, LONGEST_USUAL_NANOS);
-    if (usual < SHORTEST_USUAL_NANOS) {
+    long most = Math.min(commitNanos / WAITS_PER_COMMIT, LONGEST_WAIT_NANOS);
+    if (most < WORTHWHILE_NANOS) {
       return NONE;
     }
-    long longest = Math.min(commitNanos / STRETCHES_PER_COMMIT, LONGEST_STRETCH_NANOS);
-    int over = Math.clamp(loadPercent, ROOMY_PERCENT, FULL_PERCENT) - ROOMY_PERCENT;
-    return new Gathering(usual, longest * over / (FULL_PERCENT - ROOMY_PERCENT));
+    long least =
+        SHORTEST_WAIT_NANOS
+            + partOf(most - SHORTEST_WAIT_NANOS, loadPercent, ROOMY_PERCENT, BUSY_PERCENT);
+    long stretch = Math.min(commitNanos / STRETCHES_PER_COMMIT, LONGEST_STRETCH_NANOS);
+    return new Gathering(least, most, partOf(stretch, loadPercent, BUSY_PERCENT, FULL_PERCENT));
   }
 
-  public long nanos() {
-    return usualNanos + stretchNanos;
+  /** The wait, without the stretch, if so many writes come in so long. Zero if they are too few. */
+  public long nanosFor(long writes, long elapsedNanos) {
+    return writes * mostNanos < FEWEST_WRITES * elapsedNanos
+        ? 0
+        : Math.clamp(ENOUGH_WRITES * elapsedNanos / writes, leastNanos, mostNanos);
+  }
+
+  /** Nothing at one load, and the whole at another. */
+  private static long partOf(long nanos, int percent, int none, int whole) {
+    return nanos * (Math.clamp(percent, none, whole) - none) / (whole - none);
   }
 }

@@ -9,16 +9,27 @@ class GatheringTest {
   private static final long MS = 1_000_000;
 
   @Test
-  void aNodeWithCoresToSpareAddsNothing() {
-    assertThat(Gathering.of(20 * MS, 0)).isEqualTo(new Gathering(MS, 0));
-    assertThat(Gathering.of(20 * MS, 70)).isEqualTo(new Gathering(MS, 0));
+  void withCoresToSpareAWriteWaitsOnlyForAFewOthers() {
+    Gathering roomy = Gathering.of(20 * MS, 60);
+
+    assertThat(roomy.stretchNanos()).isZero();
+    assertThat(roomy.nanosFor(0, MS)).isZero();
+    assertThat(roomy.nanosFor(1, MS)).isZero();
+    assertThat(roomy.nanosFor(2, MS)).isEqualTo(MS);
+    assertThat(roomy.nanosFor(16, MS)).isEqualTo(MS / 2);
+    assertThat(roomy.nanosFor(1000, MS)).isEqualTo(MS / 4);
+  }
+
+  @Test
+  void aBusyNodeGivesEveryStreamTheWholeWait() {
+    assertThat(Gathering.of(20 * MS, 75)).isEqualTo(new Gathering(MS, MS, 0));
   }
 
   @Test
   void theStretchGrowsWithTheLoadToAQuarterOfACommit() {
-    assertThat(Gathering.of(20 * MS, 80).stretchNanos()).isEqualTo(5 * MS / 2);
+    assertThat(Gathering.of(20 * MS, 81).stretchNanos()).isEqualTo(2 * MS);
     assertThat(Gathering.of(20 * MS, 100).stretchNanos()).isEqualTo(5 * MS);
-    assertThat(Gathering.of(200 * MS, 100).nanos()).isEqualTo(7 * MS);
+    assertThat(Gathering.of(200 * MS, 100)).isEqualTo(new Gathering(MS, MS, 6 * MS));
   }
 
   @Test

@@ -11,8 +11,8 @@ import java.util.function.Supplier;
  *
  * <p>There is a beat only while several writes arrive in each period, and they are most of the
  * requests. A lone client, or traffic that mostly reads, so waits for nothing. One thread runs all
- * loops while it has time left to rest. Otherwise each keeps the beat on its own. Belongs to the
- * first loop's thread.
+ * loops while it has time left to rest. Otherwise each has its own thread, and keeps the beat only
+ * if that is stretched. Belongs to the first loop's thread.
  */
 public final class Beat {
   /** The traffic is judged this often. */
@@ -21,7 +21,9 @@ public final class Beat {
   /** After one thread has not kept up, all work for this long before it tries again. */
   static final long RETRY_NANOS = 500_000_000;
 
-  private static final int LEAST_WRITES_PER_PERIOD = 2;
+  /** The sockets are read no more often than this for the sake of reads. */
+  private static final long SHORTEST_POLL_NANOS = 250_000;
+
   private static final int LEAST_REST_PERCENT = 10;
   private static final int LEAST_READ_PERCENT = 2;
 
@@ -71,15 +73,17 @@ public final class Beat {
       retryNanos = nowNanos + RETRY_NANOS;
     }
     Gathering wait = allowed.get();
-    boolean streams =
-        newWrites * wait.usualNanos() >= LEAST_WRITES_PER_PERIOD * elapsedNanos
-            && 2 * newWrites >= newRequests;
+    long usualNanos = 2 * newWrites >= newRequests ? wait.nanosFor(newWrites, elapsedNanos) : 0;
+    long stretchNanos = wait.stretchNanos();
+    boolean isShared = nowNanos - retryNanos >= 0;
     // Reads wait for the sockets to be read, and not for the beat.
     boolean hasReads = (newRequests - newWrites) * 100 >= newRequests * LEAST_READ_PERCENT;
-    long pollNanos = wait.nanos() - (hasReads ? wait.usualNanos() / 2 : 0);
+    long pollNanos =
+        hasReads && usualNanos >= 2 * SHORTEST_POLL_NANOS ? usualNanos / 2 : usualNanos;
+    // A short beat on each of several threads costs more than none.
     tempo =
-        streams
-            ? new Tempo(wait.nanos(), pollNanos, wait.stretchNanos(), nowNanos - retryNanos >= 0)
+        usualNanos > 0 && (isShared || stretchNanos > 0)
+            ? new Tempo(usualNanos + stretchNanos, pollNanos + stretchNanos, stretchNanos, isShared)
             : Tempo.NONE;
     writesBefore += newWrites;
     requestsBefore += newRequests;

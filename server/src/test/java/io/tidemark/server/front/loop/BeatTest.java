@@ -12,7 +12,7 @@ class BeatTest {
   private long nowNanos;
   private long writes;
   private long requests;
-  private Gathering allowed = new Gathering(PERIOD_NANOS, 0);
+  private Gathering allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 0);
   private final Beat beat = new Beat(() -> writes, () -> requests, () -> allowed, nowNanos);
 
   @Test
@@ -44,31 +44,45 @@ class BeatTest {
   }
 
   @Test
-  void aThreadThatHardlyRestsLeavesEachLoopItsOwnBeatAndTriesAgainLater() {
+  void aShortBeatNeedsNoSecondLookForReads() {
+    allowed = new Gathering(PERIOD_NANOS / 4, PERIOD_NANOS, 0);
+    assertThat(pass(1000, 100, 50)).isEqualTo(400_000);
+    assertThat(tempo().pollNanos()).isEqualTo(400_000);
+  }
+
+  @Test
+  void aThreadThatHardlyRestsGivesTheBeatUpAndTriesAgainLater() {
     assertThat(pass(5000, 0, 0)).isPositive();
-    assertThat(tempo().isShared()).isTrue();
     for (long left = Beat.RETRY_NANOS; left > 0; left -= Beat.REVIEW_NANOS) {
-      assertThat(pass(5000, 0, 2)).isEqualTo(PERIOD_NANOS);
-      assertThat(tempo().isShared()).isFalse();
+      assertThat(pass(5000, 0, 2)).isZero();
     }
     assertThat(pass(5000, 0, 0)).isPositive();
+  }
+
+  @Test
+  void onANodeThatIsShortOfCoresEachLoopThenKeepsABeatOfItsOwn() {
+    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 4_000_000);
+    var _ = pass(5000, 0, 0);
     assertThat(tempo().isShared()).isTrue();
+
+    assertThat(pass(5000, 0, 2)).isEqualTo(5_000_000);
+    assertThat(tempo().isShared()).isFalse();
   }
 
   @Test
   void aStretchHoldsWritesReadsAndRepliesUntilTheProposerTakesItBack() {
-    allowed = new Gathering(PERIOD_NANOS, 4_000_000);
+    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 4_000_000);
     var _ = pass(5000, 500, 50);
     assertThat(tempo()).isEqualTo(new Tempo(5_000_000, 4_500_000, 4_000_000, true));
 
-    allowed = new Gathering(PERIOD_NANOS, 0);
+    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 0);
     var _ = pass(5000, 500, 50);
     assertThat(tempo()).isEqualTo(new Tempo(PERIOD_NANOS, PERIOD_NANOS / 2, 0, true));
   }
 
   @Test
   void aTrickleOfWritesGetsNoBeatHoweverBusyTheCoresAre() {
-    allowed = new Gathering(PERIOD_NANOS, 5_000_000);
+    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 5_000_000);
     assertThat(pass(50, 0, 0)).isZero();
   }
 

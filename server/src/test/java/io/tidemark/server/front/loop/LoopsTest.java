@@ -36,11 +36,7 @@ class LoopsTest {
 
   /** It sees a write in every nanosecond, so only {@link #allowedNanos} decides. */
   private final Beat beat =
-      new Beat(
-          System::nanoTime,
-          () -> 0,
-          () -> new Gathering(allowedNanos.get(), stretchNanos.get()),
-          System.nanoTime());
+      new Beat(System::nanoTime, () -> 0, () -> gathering(allowedNanos.get()), System.nanoTime());
 
   private final Loops loops = new Loops(COUNT, beat, _ -> {});
 
@@ -121,6 +117,10 @@ class LoopsTest {
       last = taken ? ranOn.get() : first;
     } while (last.equals(first));
     assertThat(awaitThreads(1)).containsExactly(first);
+  }
+
+  private Gathering gathering(long nanos) {
+    return new Gathering(nanos, nanos, stretchNanos.get());
   }
 
   private Set<Thread> awaitThreads(int count) throws InterruptedException {
