@@ -30,6 +30,14 @@ public final class Priorities {
 
   private static final int FOREMOST_NICENESS = -10;
 
+  /**
+   * The threads that this node's own writes wait for. While a flush and a compaction fill the
+   * cores, an equal share is less than these need (journal/stretched-beats.md).
+   */
+  private static final List<String> SERVING = List.of("front", "executor");
+
+  private static final int SERVING_NICENESS = -5;
+
   private static final Duration PERIOD = Duration.ofMillis(250);
 
   /** Below this share of its cores, a thread that wakes finds a free core anyway. */
@@ -82,6 +90,7 @@ public final class Priorities {
         if (!isRaised && isBusy(now.since(before))) {
           isRaised = true;
           FOREMOST.forEach(name -> Scheduler.setNiceness(name, FOREMOST_NICENESS));
+          SERVING.forEach(name -> Scheduler.raise(name, SERVING_NICENESS));
         }
         before = now;
         // A new thread inherits the class of the one that made it, so all are looked at again.
