@@ -26,14 +26,15 @@ A note never decides an outcome, since a later, quick attempt leaves none. The l
 - **The smoothed round trip will do.** It named a slow link for 15 s after a starvation had ended, and 14 s after the link was mended (with the tests' 2 s lease). The median of the raw hellos clears in 4 to 5 s, and finds the fault in 5 s where the least of the smoothed ones took 7.
 - **A flood is a queue that the proposer calls late.** That flag flickers, as the client's credit keeps emptying the queue. The sender's share of the time waited (Little's law) was 97 to 100% throughout.
 - **A slow link is slow whoever is at its ends.** Nodes that waited for cores 45% of the time added over 30 ms to round trips, and the false link then hid a flood. Such ends get a margin of 150 ms.
+- **A queue that is one bank's is a flood.** On a machine so crowded that every write took 6 s, two ordinary banks were named, as each had a node mostly to itself. A flood must also wait 1.5 times as long as the others.
 - Two counts shared the name `races`, so after one hot key the total was shown as a rate for good. Only the test's "nothing in between" found that.
 - A napping thread of its own measured pauses at 5.5 ms of processor a second. The hand-over's `PauseWatch` arrived meanwhile, and now serves both.
 
 ## Measured
 
-`SlownessIT`, three nodes and the test on four shared cores, from the fault until `status` names it: disk 1.7 to 3.6 s, starved node 5.1 (the first second only watches its use), link 5.1, hot key 3.1 to 3.6, flood 2.7 to 3.7.
+`SlownessIT`, three nodes and the test on four shared cores, from the fault until `status` names it, over four runs: disk 1.7 to 4.0 s, starved node 3.2 to 6.4, link 5.1 to 6.1, hot key 3.1 to 4.3, flood 2.7 to 5.8.
 
-A write that goes well costs three stores and a few comparisons, and no further reading of a clock. A noted one costs one small protobuf and a lock. The cost was not measured on whole nodes at the peak, where 1% is within the noise of a run.
+A write that goes well costs three stores and a few comparisons, and no further reading of a clock. A noted one costs one small protobuf and a lock. The sampling thread took 2.5 ms a second on an idle node, before it was compiled: 0.1% of what a follower uses at the peak. The cost was not measured on whole nodes at the peak, where 1% is within the noise of a run.
 
 ## Open
 

@@ -44,6 +44,9 @@ public final class Diagnosis {
 
   private static final double QUEUE_SECONDS = 0.01;
 
+  /** By what factor a flood's writes wait longer than the others. */
+  private static final double LONGER_WAIT = 1.5;
+
   private static final List<Gate> GATES_OF_RACES = List.of(Gate.RACES, Gate.RERUNS, Gate.CONFLICTS);
 
   /** What these count are connections, whose writes wait in their client. */
@@ -233,7 +236,7 @@ public final class Diagnosis {
         });
   }
 
-  private static boolean floods(Vitals.Sender sender, Vitals node) {
+  private boolean floods(Vitals.Sender sender, Vitals node) {
     double shed = node.getGatesList().stream().mapToDouble(Vitals.AtGate::getRefusalsPerS).sum();
     boolean isShed =
         Math.min(shed, sender.getRefusalsPerS()) >= Math.max(MANY_PER_SECOND, shed * 0.8);
@@ -241,11 +244,30 @@ public final class Diagnosis {
         held(node, List.of(Gate.values()))
                 >= Math.max(LONG_QUEUE, node.getCommitsPerS() * QUEUE_SECONDS)
             && sender.getWaiting() >= node.getWaiting() * 0.8;
-    return isShed || hasTheQueue;
+    return isShed || (hasTheQueue && waitsLongerThanOthers(sender));
+  }
+
+  /** When the whole cluster is behind, each node's queue may still be mostly one bank's. */
+  private boolean waitsLongerThanOthers(Vitals.Sender sender) {
+    double waiting = 0;
+    double commits = 0;
+    for (Vitals node : vitals.values()) {
+      waiting += node.getWaiting();
+      commits += node.getCommitsPerS();
+      for (Vitals.Sender part : node.getSendersList()) {
+        if (part.getName().equals(sender.getName())) {
+          waiting -= part.getWaiting();
+          commits -= part.getCommitsPerS();
+        }
+      }
+    }
+    // Medians do not add up exactly, so a small remainder is nobody's.
+    return commits < sender.getCommitsPerS() / 10
+        || sender.getWaiting() * commits >= LONGER_WAIT * waiting * sender.getCommitsPerS();
   }
 
   private void judgeGates(String node, Vitals own) {
-    if (explained.contains(node)) {
+    if (explained.contains(node) || processor(node, own).isPresent()) {
       return;
     }
     Optional<Gate> worst =

@@ -43,6 +43,7 @@ class DiagnosisTest {
   @Test
   void aNodeWhoseCoresOthersTakeIsNamed() {
     node("c1").setCrowdedPercent(60);
+    hold("c1", "execution", 5000);
     slow((a, _) -> a.equals("c1"));
 
     assertThat(causes()).containsExactly("processor c1");
@@ -124,6 +125,14 @@ class DiagnosisTest {
   }
 
   @Test
+  void theLargestBankIsNoFloodWhileAllWaitAsLong() {
+    nodes.values().forEach(node -> node.setWaiting(2000));
+    flood("w1");
+
+    assertThat(causes()).containsExactly("gate w1");
+  }
+
+  @Test
   void aSenderWhoIsShedFloodsButOneWhoSendsNonsenseDoesNot() {
     node("c1").addSendersBuilder().setName("alder").setRefusalsPerS(3000);
     assertThat(causes()).isEmpty();
@@ -163,7 +172,12 @@ class DiagnosisTest {
   }
 
   private void flood(String name) {
-    node(name).setWaiting(2000).addSendersBuilder().setName("alder").setWaiting(1900);
+    node(name)
+        .setWaiting(2000)
+        .addSendersBuilder()
+        .setName("alder")
+        .setWaiting(1900)
+        .setCommitsPerS(9000);
     hold(name, "flood", 1000);
   }
 
