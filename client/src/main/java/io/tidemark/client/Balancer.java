@@ -132,6 +132,7 @@ final class Balancer implements AnswerTimes.Choice {
     choices = best.size();
     dropLaggards();
     addLeaderToLoneFollower();
+    dropLaggards(); // The lone follower may itself lag behind the leader.
     if (awayInTerm == nodes.term() && home != null && isFit(home) && !best.contains(home)) {
       joining = false;
       collectPeersOf(home);

@@ -158,6 +158,24 @@ class SlowNodesTest {
   }
 
   @Test
+  void theBacklogOfAHandOverIsNotSharedWithTheSickNodeThatGaveTheLeadUp() {
+    other.kill();
+    write(1000);
+    leader.reportLag(80);
+    all.forEach(node -> node.announce(2, one.name));
+    cluster.run(100);
+    all.forEach(node -> node.requests.clear());
+
+    for (int i = 0; i < 500; i++) {
+      var _ = clients.getFirst().writeAsync(ClientFixture.put());
+    }
+    cluster.run(5);
+
+    assertThat(leader.requests.size()).isZero();
+    assertThat(one.requests).hasSize(500);
+  }
+
+  @Test
   void aSmallDifferenceMovesClientsSlowly() {
     one.commitNanos = MILLISECONDS.toNanos(27);
 
