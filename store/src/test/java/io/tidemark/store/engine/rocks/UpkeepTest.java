@@ -106,6 +106,30 @@ class UpkeepTest {
     assertThat(files(".blob")).containsAll(before);
   }
 
+  @Test
+  void moreThanABufferOfSmallRowsGathersDuringARushAndIsCompactedAfterIt() {
+    rig.freeBytes = 1L << 40;
+    for (int i = 0; i < 130; i++) {
+      rig.commit(writer -> writer.write(Rig.key(DETAILS, "busy"), new byte[1 << 20]));
+    }
+    rig.pass(Duration.ofSeconds(5));
+    rig.settle();
+    for (int flush = 0; flush < 12; flush++) {
+      IntStream.range(0, 10).forEach(key -> put(new Space(Family.SMALL, "t"), key));
+      rig.engine.flush();
+    }
+    rig.settle();
+    var files = new ColumnFiles(rig.engine.state().database(), Column.SMALL);
+    assertThat(files.levels().getFirst()).hasSizeGreaterThan(10);
+
+    rig.pass(Duration.ofSeconds(5));
+    rig.settle();
+    rig.settle();
+
+    assertThat(files.levels().getFirst()).isEmpty();
+    assertReadsAsTheModel();
+  }
+
   @ParameterizedTest
   @CsvSource({"false", "true"})
   void deadValuesStayDuringARushUntilItEndsOrTheDiskRunsLow(boolean diskRunsLow) {

@@ -49,6 +49,17 @@ public record ColumnFiles(Database database, Column column) {
     database.run(db -> db.setOptions(database.handle(column), options.build()));
   }
 
+  /** Sets how much gathers between compactions, for a rush of writes or for the usual pace. */
+  public void gatherFor(boolean isRushed) {
+    set(
+        options -> {
+          options.setLevel0FileNumCompactionTrigger(Tuning.level0Files(column, isRushed));
+          if (column == Column.SMALL) {
+            options.setMaxBytesForLevelBase(database.tuning().firstLevelBytes(isRushed));
+          }
+        });
+  }
+
   /**
    * Merges neighbouring files of one level, with all that they overlap down to {@code level}, into
    * files of about {@code fileBytes} there. Says whether it could.

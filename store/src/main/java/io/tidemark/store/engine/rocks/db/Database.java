@@ -296,6 +296,10 @@ public final class Database implements AutoCloseable {
     return call(db -> db.getAggregatedLongProperty("rocksdb." + property));
   }
 
+  Tuning tuning() {
+    return tuning;
+  }
+
   /** The memory of RocksDB's own write buffers and block cache. */
   public long cachedBytes() {
     return sum("size-all-mem-tables") + call(_ -> tuning.blockCacheUsage());

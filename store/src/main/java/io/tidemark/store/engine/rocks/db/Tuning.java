@@ -29,6 +29,9 @@ public final class Tuning implements AutoCloseable {
 
   private static final long MIB = 1 << 20;
 
+  /** The buffer that is being flushed counts towards the budget only beyond this size. */
+  private static final long USUAL_BUFFER_BYTES = 256 * MIB;
+
   /** RocksDB's {@code kVerifyFileChecksum} and {@code kEnableForLocalCompaction}. */
   private static final int READS_COMPACTED_TABLES_BACK = 1 << 2 | 1 << 10;
 
@@ -37,6 +40,9 @@ public final class Tuning implements AutoCloseable {
    * RocksDB's ten would save a little disk, and compact a third more rows.
    */
   private static final int SCATTERED_LEVEL_RATIO = 4;
+
+  /** The same for counters, which most transactions write. */
+  private static final int SMALL_LEVEL_RATIO = 3;
 
   /**
    * A disk that is told of freed blocks may serve nothing else meanwhile, and the log's syncs would
@@ -69,9 +75,12 @@ public final class Tuning implements AutoCloseable {
     return (memoryBytes + Math.max(0, memoryBytes - 4096 * MIB)) / 3;
   }
 
-  /** Larger write buffers would make the replay after a crash longer. */
+  /**
+   * A key is flushed and compacted once for each buffer, so larger ones save work. They also make
+   * the replay after a crash longer (journal/write-buffer-size.md).
+   */
   public static long writeBufferBytes(long memoryBytes) {
-    return Math.min(memoryBytes / 4, 256 * MIB);
+    return Math.min(memoryBytes / 4, Math.clamp(memoryBytes / 16, USUAL_BUFFER_BYTES, 512 * MIB));
   }
 
   /** It spares the block cache the filters of request IDs, and so takes a share of its memory. */
@@ -101,6 +110,7 @@ public final class Tuning implements AutoCloseable {
   private static long remainingBytes(long memoryBytes) {
     return memoryBytes
         - writeBufferBytes(memoryBytes)
+        - Math.max(0, writeBufferBytes(memoryBytes) - USUAL_BUFFER_BYTES)
         - largeValueCacheBytes(memoryBytes)
         - blobCacheBytes(memoryBytes)
         - hotCacheBytes(memoryBytes);
@@ -119,6 +129,15 @@ public final class Tuning implements AutoCloseable {
       case REQUESTS, APPEND, DATED, UNDATED, REMEMBERED -> 16;
       case SMALL, LARGE -> isRushed ? 20 : 8;
     };
+  }
+
+  /**
+   * The most that the level below the flushes' files is meant to hold. RocksDB also compacts once
+   * those files hold as much, and each time rewrites all of that level. So it suits the many large
+   * files of a rush to have a larger one.
+   */
+  long firstLevelBytes(boolean isRushed) {
+    return isRushed ? 2 * writeBufferBytes : Math.min(writeBufferBytes, USUAL_BUFFER_BYTES);
   }
 
   long blockCacheUsage() {
@@ -176,7 +195,7 @@ public final class Tuning implements AutoCloseable {
             .setWriteBufferSize(4 * writeBufferBytes)
             .setArenaBlockSize(256 << 10)
             .setMaxWriteBufferNumber(3)
-            .setMaxBytesForLevelBase(writeBufferBytes)
+            .setMaxBytesForLevelBase(firstLevelBytes(false))
             .setCompressionType(
                 shape.isCompressed()
                     ? CompressionType.LZ4_COMPRESSION
@@ -194,7 +213,7 @@ public final class Tuning implements AutoCloseable {
     return switch (column) {
       // Every flush spans all its keys, so the first level must be small to spare the rest.
       case META -> options.setMaxBytesForLevelBase(4 * MIB).setTargetFileSizeBase(8 * MIB);
-      case SMALL -> options.setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO);
+      case SMALL -> options.setMaxBytesForLevelMultiplier(SMALL_LEVEL_RATIO);
       case REQUESTS -> tiered(options, 100);
       case RECORD, UNDO -> options.setNumLevels(2);
       // With fixed levels, the few IDs that come late stay above the rest and are not merged into

@@ -72,9 +72,9 @@ final class Merger {
 
   private void followRush() {
     boolean isRushed = rush.isOn();
-    int wanted = Tuning.level0Files(files.column(), isRushed);
-    if (wanted != Tuning.level0Files(files.column(), wasRushed)) {
-      files.set(options -> options.setLevel0FileNumCompactionTrigger(wanted));
+    if (Tuning.level0Files(files.column(), isRushed)
+        != Tuning.level0Files(files.column(), wasRushed)) {
+      files.gatherFor(isRushed);
     }
     wasRushed = isRushed;
   }
