@@ -93,8 +93,8 @@ public final class HeadSigner {
     NoteSigner headKey = present.headKey();
     Signature line =
         headKey.sign(new NoteKey(HeadNote.SIGNER_PREFIX + node, false, headKey.publicKey()), text);
-    var note = new HeadNote(head, text, List.of(line, present.headLine()));
-    return new SignedHead(head, node, note.encode());
+    var note = new HeadNote(head, text, List.of(line));
+    return new SignedHead(head, node, note.encode().concat(present.encodedLine()));
   }
 
   /**

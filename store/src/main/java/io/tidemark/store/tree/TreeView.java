@@ -18,6 +18,9 @@ public final class TreeView {
   private final long hashedSeqno;
   private final long storedSize;
 
+  /** Each head that the node signs asks for it. Threads that race compute the same. */
+  private volatile @Nullable TreeHead head;
+
   TreeView(
       StoredTree.Beginning beginning,
       TreeLimits limits,
@@ -60,8 +63,13 @@ public final class TreeView {
    * memory, or no majority could confirm it, and then nothing more would be stored.
    */
   public TreeHead head() {
-    long most = storedSize + (long) limits.tileLeaves() * (limits.mostTiles() / 2);
-    return Objects.requireNonNull(headAt(Math.min(size, most)));
+    TreeHead known = head;
+    if (known == null) {
+      long most = storedSize + (long) limits.tileLeaves() * (limits.mostTiles() / 2);
+      known = Objects.requireNonNull(headAt(Math.min(size, most)));
+      head = known;
+    }
+    return known;
   }
 
   /** Null if that size is still to come, or has left memory. */

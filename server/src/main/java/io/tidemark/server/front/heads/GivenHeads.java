@@ -30,15 +30,20 @@ public final class GivenHeads {
    *
    * @param keyLine the note's last line. It is most of the note and seldom changes
    */
-  record Signed(SignedHead whole, String token, ByteString start, ByteString keyLine) {
+  record Signed(SignedHead whole, ByteString start, ByteString keyLine) {
     static Signed of(SignedHead signed) {
-      String note = signed.note().asUtf8();
-      int cut = note.lastIndexOf('\n', note.length() - 2) + 1;
-      return new Signed(
-          signed,
-          new CarriedHead(signed.head(), signed.note()).token(),
-          ByteString.copyFromUtf8(note.substring(0, cut)),
-          ByteString.copyFromUtf8(note.substring(cut)));
+      byte[] note = signed.note().array();
+      int cut = note.length - 1;
+      while (note[cut - 1] != '\n') {
+        cut--;
+      }
+      ByteString bytes = Wire.bytes(signed.note());
+      return new Signed(signed, bytes.substring(0, cut), bytes.substring(cut));
+    }
+
+    /** For a header. Sessions have no use for it, and most heads go only to them. */
+    String token() {
+      return new CarriedHead(whole.head(), whole.note()).token();
     }
 
     TxId id() {
