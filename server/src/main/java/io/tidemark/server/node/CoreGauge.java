@@ -15,6 +15,12 @@ final class CoreGauge {
   /** One flush or collection fills the cores for about a period, and must not count for much. */
   private static final int SMOOTHING = 4;
 
+  /**
+   * Work of low priority counts up to this part of the rest. So much is the upkeep that writes
+   * cause. More of it, such as an audit, only fills cores that would be idle.
+   */
+  private static final int UPKEEP_PART = 3;
+
   private final int quota;
   private @Nullable CoreUsage before;
   private long sampledNanos = System.nanoTime();
@@ -54,8 +60,9 @@ final class CoreGauge {
   }
 
   void add(CoreUsage used, long elapsedNanos) {
-    double ofCores = (double) used.busy() / Math.max(1, used.all());
-    double ofQuota = (double) used.own() / elapsedNanos / quota;
+    long filling = Math.max(0, used.yielding() - (used.busy() - used.yielding()) / UPKEEP_PART);
+    double ofCores = (double) (used.busy() - filling) / Math.max(1, used.all());
+    double ofQuota = (double) (used.own() - filling) / elapsedNanos / quota;
     smoothed += (100 * Math.min(1, Math.max(ofCores, ofQuota)) - smoothed) / SMOOTHING;
     percent = (int) Math.round(smoothed);
   }

@@ -12,8 +12,9 @@ import java.util.List;
  * a large machine say nothing of a node that is confined to a few.
  *
  * @param own this process's part of {@code busy}
+ * @param yielding the part of {@code busy} that any threads of lowered priority took
  */
-public record CoreUsage(long own, long busy, long idle) {
+public record CoreUsage(long own, long busy, long idle, long yielding) {
   private static final long TICK_NANOS = 10_000_000;
   private static final String ALLOWED = "Cpus_allowed_list:";
 
@@ -32,6 +33,7 @@ public record CoreUsage(long own, long busy, long idle) {
     List<String> own = cores.stream().skip(1).filter(line -> allowed.get(coreOf(line))).toList();
     long busy = 0;
     long idle = 0;
+    long yielding = 0;
     // A container may show only its own cores, under other numbers. The first line is their sum.
     for (String line :
         own.isEmpty() || own.size() < allowed.cardinality() ? cores.subList(0, 1) : own) {
@@ -45,12 +47,14 @@ public record CoreUsage(long own, long busy, long idle) {
               .toArray();
       busy += ticks[0] + ticks[1] + ticks[2] + ticks[5] + ticks[6];
       idle += ticks[3] + ticks[4];
+      yielding += ticks[1];
     }
-    return new CoreUsage(ownNanos, busy * TICK_NANOS, idle * TICK_NANOS);
+    return new CoreUsage(ownNanos, busy * TICK_NANOS, idle * TICK_NANOS, yielding * TICK_NANOS);
   }
 
   public CoreUsage since(CoreUsage before) {
-    return new CoreUsage(own - before.own, busy - before.busy, idle - before.idle);
+    return new CoreUsage(
+        own - before.own, busy - before.busy, idle - before.idle, yielding - before.yielding);
   }
 
   /** The time that the cores were there for, which leaves out what a host withheld. */

@@ -14,7 +14,7 @@ class CoreUsageTest {
           "cpu0 1 0 0 1000 0 0 0 9 0 0",
           "cpu1 10 0 0 1000 0 0 0 0 0 0",
           "cpu2 100 0 0 1000 0 0 0 0 0 0",
-          "cpu3 1000 0 0 1000 0 0 0 0 0 0",
+          "cpu3 800 200 0 1000 0 0 0 0 0 0",
           "intr 77 0 0");
 
   private static CoreUsage on(String cores) {
@@ -23,12 +23,13 @@ class CoreUsageTest {
 
   @Test
   void onlyTheCoresThatTheProcessMayUseCount() {
-    assertThat(on("0-1,3")).isEqualTo(new CoreUsage(5, 1011 * TICK_NANOS, 3000 * TICK_NANOS));
+    assertThat(on("0-1,3"))
+        .isEqualTo(new CoreUsage(5, 1011 * TICK_NANOS, 3000 * TICK_NANOS, 200 * TICK_NANOS));
   }
 
   @Test
   void allCoresCountIfTheKernelListsThemUnderOtherNumbers() {
-    var all = new CoreUsage(5, 1111 * TICK_NANOS, 4000 * TICK_NANOS);
+    var all = new CoreUsage(5, 1111 * TICK_NANOS, 4000 * TICK_NANOS, 0);
     assertThat(on("2-5")).isEqualTo(all);
     assertThat(CoreUsage.of(5, List.of(), STAT)).isEqualTo(all);
   }

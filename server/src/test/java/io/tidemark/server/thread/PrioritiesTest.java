@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class PrioritiesTest {
-  private static final CoreUsage BUSY = new CoreUsage(50, 65, 35);
+  private static final CoreUsage BUSY = new CoreUsage(50, 65, 35, 0);
 
   private final Priorities rule = new Priorities();
 
@@ -17,19 +17,21 @@ class PrioritiesTest {
 
   @Test
   void aQuietNodeKeepsItsThreadsInTheUsualClass() {
-    assertThat(choices(new CoreUsage(10, 12, 88), 20)).containsOnly(false);
+    assertThat(choices(new CoreUsage(10, 12, 88, 0), 20)).containsOnly(false);
   }
 
   @Test
   void aBusyNodeUsesTheIdleClassAtOnceAndThroughAShortLull() {
     assertThat(rule.choose(BUSY, false)).isTrue();
-    assertThat(choices(new CoreUsage(10, 12, 88), 20)).startsWith(true, true, true).endsWith(false);
+    assertThat(choices(new CoreUsage(10, 12, 88, 0), 20))
+        .startsWith(true, true, true)
+        .endsWith(false);
   }
 
   @Test
   void theIdleClassIsLeftAsSoonAsCoresRunOutAndNotTriedAgainAtOnce() {
     assertThat(rule.choose(BUSY, false)).isTrue();
-    assertThat(rule.choose(new CoreUsage(85, 98, 2), false)).isFalse();
+    assertThat(rule.choose(new CoreUsage(85, 98, 2, 0), false)).isFalse();
     assertThat(choices(BUSY, 20)).startsWith(false, false, false).endsWith(true);
   }
 
@@ -41,6 +43,6 @@ class PrioritiesTest {
 
   @Test
   void aNodeThatSharesItsMachineWithBusierProcessesNeverUsesTheIdleClass() {
-    assertThat(choices(new CoreUsage(35, 80, 20), 20)).containsOnly(false);
+    assertThat(choices(new CoreUsage(35, 80, 20, 0), 20)).containsOnly(false);
   }
 }
