@@ -31,12 +31,12 @@ public final class Priorities {
   private static final int FOREMOST_NICENESS = -10;
 
   /**
-   * The threads that this node's own writes wait for. While a flush and a compaction fill the
-   * cores, an equal share is less than these need (journal/stretched-beats.md).
+   * The background threads that have no lower priority of their own. While they fill the cores, an
+   * equal share is less than the client port needs (journal/stretched-beats.md).
    */
-  private static final List<String> SERVING = List.of("front", "executor");
+  private static final List<String> STORING = List.of("drain", "flush");
 
-  private static final int SERVING_NICENESS = -5;
+  private static final int STORING_NICENESS = 5;
 
   private static final Duration PERIOD = Duration.ofMillis(250);
 
@@ -53,6 +53,7 @@ public final class Priorities {
 
   private int periodsWanted;
   private int periodsBarred;
+  private int periodsLevel;
 
   Priorities() {}
 
@@ -64,18 +65,25 @@ public final class Priorities {
   /** Takes one period's usage, and says whether to use the class in the next. */
   boolean choose(CoreUsage usage, boolean drainIsBehind) {
     long all = usage.all();
-    boolean isRisky =
-        100 * usage.idle() < LEAST_IDLE_PERCENT * all
-            || 100 * (usage.busy() - usage.own()) > MOST_FOREIGN_PERCENT * all;
+    boolean needsShare =
+        drainIsBehind || 100 * (usage.busy() - usage.own()) > MOST_FOREIGN_PERCENT * all;
+    boolean isRisky = needsShare || 100 * usage.idle() < LEAST_IDLE_PERCENT * all;
     periodsWanted = isBusy(usage) ? STEADY_PERIODS : Math.max(0, periodsWanted - 1);
-    periodsBarred = isRisky || drainIsBehind ? STEADY_PERIODS : Math.max(0, periodsBarred - 1);
+    periodsBarred = isRisky ? STEADY_PERIODS : Math.max(0, periodsBarred - 1);
+    periodsLevel = needsShare ? STEADY_PERIODS : Math.max(0, periodsLevel - 1);
     return periodsWanted > 0 && periodsBarred == 0;
+  }
+
+  /** That of the drain and the flushes in the next period, which counts outside the idle class. */
+  int storingNiceness() {
+    return periodsWanted > 0 && periodsLevel == 0 ? STORING_NICENESS : 0;
   }
 
   private static void run(LongSupplier processNanos, BooleanSupplier drainIsBehind) {
     var rule = new Priorities();
     boolean inUse = false;
     boolean isRaised = false;
+    int niceness = 0;
     try {
       CoreUsage before = CoreUsage.read(processNanos.getAsLong());
       if (!Scheduler.mayLeaveIdleClass()) {
@@ -90,7 +98,10 @@ public final class Priorities {
         if (!isRaised && isBusy(now.since(before))) {
           isRaised = true;
           FOREMOST.forEach(name -> Scheduler.setNiceness(name, FOREMOST_NICENESS));
-          SERVING.forEach(name -> Scheduler.raise(name, SERVING_NICENESS));
+        }
+        if (rule.storingNiceness() != niceness) {
+          niceness = rule.storingNiceness();
+          STORING.forEach(name -> Scheduler.setNiceness(name, rule.storingNiceness()));
         }
         before = now;
         // A new thread inherits the class of the one that made it, so all are looked at again.
@@ -101,6 +112,9 @@ public final class Priorities {
       }
     } catch (IOException _) {
       // This is not Linux, or the process has run out of files.
+      if (niceness != 0) {
+        STORING.forEach(name -> Scheduler.setNiceness(name, 0));
+      }
       if (inUse) {
         Scheduler.setIdleClass(_ -> false);
       }

@@ -61,10 +61,7 @@ public final class Scheduler {
   private static final long SCHED_GETATTR = SCHED_SETATTR + 1;
   private static final long ATTRIBUTES_BYTES = 48;
   private static final long POLICY_OFFSET = 4;
-  private static final long FLAGS_OFFSET = 8;
-  private static final long NICENESS_OFFSET = 16;
   private static final long SLICE_OFFSET = 24;
-  private static final long RESET_ON_FORK = 1;
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
   private static final int THIS_THREAD = 0;
@@ -113,24 +110,6 @@ public final class Scheduler {
           } catch (Throwable e) {
             throw new IllegalStateException("cannot lower a thread's priority", e);
           }
-        });
-  }
-
-  /**
-   * Raises the threads whose names begin so, but for those that have yielded. The threads that they
-   * start later do not inherit this.
-   */
-  public static void raise(String namePrefix, int niceness) {
-    Consumer<MemorySegment> edit =
-        attributes -> {
-          if (attributes.get(JAVA_INT, NICENESS_OFFSET) <= 0) {
-            attributes.set(JAVA_INT, NICENESS_OFFSET, niceness);
-            attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK);
-          }
-        };
-    forEachThread(
-        (name, thread) -> {
-          var _ = name.startsWith(namePrefix) && change(thread, SCHED_OTHER, edit);
         });
   }
 
