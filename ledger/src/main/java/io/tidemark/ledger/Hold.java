@@ -126,8 +126,9 @@ public record Hold(
         hold, from, to, amount - captured, currency, expiresAtMs, message, controller, reference);
   }
 
-  Hold withoutMessage() {
-    return new Hold(hold, from, to, amount, currency, expiresAtMs, null, controller, reference);
+  /** Without what only its two banks may read. */
+  Hold withoutText() {
+    return new Hold(hold, from, to, amount, currency, expiresAtMs, null, controller);
   }
 
   /** Whether the hold has a controller, and one of its procedures has called the ledger. */

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lists a bank's accounts and the holds on them, by name. An operator gets those of a frozen bank,
- * since it must release and defund them, but not their details or messages.
+ * since it must release and defund them, but not their details, messages or references.
  */
 public final class Holdings {
   private Holdings() {}
@@ -59,7 +59,7 @@ public final class Holdings {
     Function<Row, Hold> decoder = row -> Hold.decode(row.key(), row.value());
     boolean operator = tx.caller().role() == Role.OPERATOR;
     var page =
-        page(tx, Tables.HOLDS, query, operator ? decoder.andThen(Hold::withoutMessage) : decoder);
+        page(tx, Tables.HOLDS, query, operator ? decoder.andThen(Hold::withoutText) : decoder);
     return new PlacedHolds(page.items, page.next, page.next != null);
   }
 

@@ -117,7 +117,7 @@ final class Holds {
     Hold open = find(tx, Tables.HOLDS, release.hold(), true);
     if (open != null) {
       giveBack(tx, open.hold(), How.EXPIRED, true);
-      tx.put(Tables.LAPSED_HOLDS, key, open.withoutMessage().encode());
+      tx.put(Tables.LAPSED_HOLDS, key, open.withoutText().encode());
       return;
     }
     Hold lapsed = find(tx, Tables.LAPSED_HOLDS, release.hold(), true);

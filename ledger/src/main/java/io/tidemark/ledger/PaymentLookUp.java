@@ -41,6 +41,11 @@ public final class PaymentLookUp {
       this(txid, bank, index, null, null);
     }
 
+    /** Asks for a page of the payments that have a reference: the first, if the cursor is null. */
+    public static Query byReference(String reference, @Nullable Bytes cursor) {
+      return new Query(null, null, null, reference, cursor);
+    }
+
     public Query {
       References.require(reference);
       if (reference == null ? txid == null || cursor != null : txid != null || index != null) {

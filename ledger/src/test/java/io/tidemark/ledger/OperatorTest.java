@@ -75,7 +75,7 @@ class OperatorTest extends LedgerFixture {
 
   @Test
   void anOperatorSeesOnlyAFrozenBanksFundsAndHoldsAndNoneOfItsText() {
-    hold("a/h", 10, null);
+    store.call(A, Ledger.HOLD, new Hold("a/h", "a/1", "b/1", 10, "EUR", null, "m", null, "r"));
     store.call(OPERATOR, Ledger.LIMIT, new Limit("a/1", 50));
     var query = new Holdings.Query("a", null);
     for (String listing : List.of(Ledger.BALANCES, Ledger.PLACED_HOLDS)) {

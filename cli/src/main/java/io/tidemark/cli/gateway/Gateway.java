@@ -119,7 +119,9 @@ final class Gateway implements AutoCloseable {
         request.peekData(
             data -> {
               Limits.require(
-                  "the body's size", received.addAndGet(data.length()), Limits.REQUEST_BYTES);
+                  "the body's size so far",
+                  received.addAndGet(data.length()),
+                  Limits.REQUEST_BYTES);
               lease.take(data.length());
             });
     return HttpResponse.of(

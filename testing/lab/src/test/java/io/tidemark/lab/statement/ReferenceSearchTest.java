@@ -180,7 +180,7 @@ class ReferenceSearchTest {
     TxId early = ledger.store.head();
     trade(600);
     Bytes next = page(AUDITOR, "rent", null, null, true).next();
-    var rest = new PaymentLookUp.Query(null, null, null, "rent", next);
+    var rest = PaymentLookUp.Query.byReference("rent", next);
 
     assertThatThrownBy(() -> ledger.query(AUDITOR, Ledger.PAYMENT, rest, early, true))
         .hasMessageContaining("not here yet");
