@@ -165,7 +165,7 @@ final class Gateway implements AutoCloseable {
 
   /** Completes once each call has its reply. */
   private CompletableFuture<?> send(CallList calls, Room.Lease lease) {
-    lease.take((long) CALL_BYTES * calls.requests().size() + calls.replies().bytes());
+    lease.take((long) CALL_BYTES * calls.requests().size() + calls.replies().heldBytes());
     CompletableFuture<?>[] answers = new CompletableFuture<?>[calls.requests().size()];
     for (int i = 0; i < answers.length; i++) {
       long tag = calls.requests().get(i).getTag();
@@ -174,7 +174,7 @@ final class Gateway implements AutoCloseable {
               .thenAccept(reply -> calls.replies().add(reply.toBuilder().setTag(tag).build()));
     }
     return CompletableFuture.allOf(answers)
-        .thenRun(() -> lease.count(calls.replies().bytes()))
+        .thenRun(() -> lease.count(calls.replies().heldBytes()))
         .thenCompose(_ -> heads.saved());
   }
 

@@ -141,7 +141,8 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
   /** A long list would hold up the event loop, so the caller's readers read it and its replies. */
   private HttpResponse calls(ServiceRequestContext context, JsonRequest json) {
     HeadHeaders heads = heads(context);
-    FairPool.Lane readers = CallInterceptor.callContext(context).caller().account().readers();
+    CallContext callContext = CallInterceptor.callContext(context);
+    FairPool.Lane readers = callContext.caller().account().readers();
     Executor unlessBehind =
         task -> {
           if (!readers.offer(task, System.nanoTime())) {
@@ -157,9 +158,17 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
           }
         };
     return HttpResponse.of(
-        CompletableFuture.supplyAsync(() -> json.calls(this::quotedArguments), unlessBehind)
+        CompletableFuture.supplyAsync(
+                () -> {
+                  callContext.requireRoom(); // A short body can earn a long reply.
+                  return json.calls(this::quotedArguments);
+                },
+                unlessBehind)
             .thenComposeAsync(
-                calls -> heads.run(calls.requests(), calls.replies(), operations::handle),
+                calls -> {
+                  callContext.holdOutput(calls.replies().heldBytes());
+                  return heads.run(calls.requests(), calls.replies(), operations::handle);
+                },
                 context.eventLoop())
             .thenApplyAsync(json::respond, inAnyCase));
   }

@@ -151,7 +151,8 @@ public final class CallContext {
     return ended;
   }
 
-  void requireRoom() {
+  /** Throws if the caller holds more than its share of buffers. Any thread may call this. */
+  public void requireRoom() {
     if (!caller.account().bufferBytes().isWithinShare()) {
       throw TidemarkException.overloaded(
           "this identity has too many requests half sent, or replies not taken",

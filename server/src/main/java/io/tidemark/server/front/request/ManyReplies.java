@@ -16,6 +16,8 @@ public final class ManyReplies {
   /** A reply up to this size is kept however many bytes the others have. */
   private static final int SMALL_BYTES = 256;
 
+  private static final int OVERHEAD_BYTES = 128;
+
   private static final TidemarkException NO_ROOM =
       new TidemarkException(
           ErrorCode.UNKNOWN,
@@ -60,8 +62,9 @@ public final class ManyReplies {
     return missing == 0;
   }
 
-  public synchronized long bytes() {
-    return bytes;
+  /** About what they take in memory, and later as JSON. */
+  public synchronized long heldBytes() {
+    return bytes + (long) OVERHEAD_BYTES * replies.length;
   }
 
   /** All of them, in order, once they {@linkplain #areComplete are complete}. */

@@ -70,7 +70,7 @@ public final class ManyWrites extends ReplyChannel {
     if (!isOver) {
       callContext.replied(reply);
       replies.add(reply);
-      callContext.holdOutput(replies.bytes());
+      callContext.holdOutput(replies.heldBytes());
       answerIfComplete();
     }
   }

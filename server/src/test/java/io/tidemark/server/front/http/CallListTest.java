@@ -136,7 +136,7 @@ class CallListTest {
     }
     replies.add(result(100, 50));
 
-    assertThat(replies.bytes()).isLessThan(Limits.REQUEST_RESULTS_BYTES + 100 * 256);
+    assertThat(replies.heldBytes()).isLessThan(Limits.REQUEST_RESULTS_BYTES + 100 * 256);
     assertThat(replies.all().get(0).hasWrite()).isTrue();
     assertThat(replies.all().get(99).getFailure().getCode()).isEqualTo("UNKNOWN");
     assertThat(replies.all().get(100).hasWrite()).isTrue();

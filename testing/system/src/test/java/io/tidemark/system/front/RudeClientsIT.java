@@ -65,6 +65,18 @@ class RudeClientsIT {
   }
 
   @Test
+  void theUntakenRefusalsOfAListOfBadCallsAreCharged() throws Exception {
+    String body = "{\"calls\": [" + "7,".repeat(Limits.REQUEST_CALLS - 1) + "7]}";
+    Socket socket = rig.socket(node, rig.member("lister"));
+
+    send(socket, (head("POST /v1/calls", body.length()) + body).repeat(30));
+
+    await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) > 16 << 20);
+    socket.close();
+    await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) < 1 << 20);
+  }
+
+  @Test
   void aBodyWithATransferCodingIsRefusedAndAChunkedOneIsStored() throws Exception {
     for (String coding : List.of("gzip, chunked", "chunked")) {
       Socket socket = rig.socket(node, rig.admin());
