@@ -235,6 +235,19 @@ class RelayTest {
     assertThat(figures.longest()).isLessThan(70);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"east-2", "central-1"})
+  void commitsDoNotWaitForARelayThatIsShortOfTime(String relay) {
+    Consumer<Scenario> fault =
+        s -> {
+          s.ration(s.machine(relay));
+          run(s, s.leader(), DENSE, ofSeconds(1));
+        };
+
+    assertThat(measure(relay + " is rationed", SEVEN, fault).longest()).isLessThan(18);
+    assertThat(measureDense(relay + " is rationed", fault).longest()).isLessThan(18);
+  }
+
   @Test
   void withBothHubsLostTheLeaderServesTheRestItself() {
     Figures figures =

@@ -243,4 +243,11 @@ final class Scenario {
     await("an answer", question::answered);
     return question;
   }
+
+  /** As under a quota, it runs for 10 ms in every 30, so that no step is ever very late. */
+  void ration(Machine machine) {
+    machine.running().pause();
+    world.after(20 * World.MS, machine.running()::resume);
+    world.after(30 * World.MS, () -> ration(machine));
+  }
 }

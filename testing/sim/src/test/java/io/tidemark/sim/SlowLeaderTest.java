@@ -132,16 +132,9 @@ class SlowLeaderTest {
     assertThat(timeToHandOver(5, SlowLeaderTest::starve)).isLessThan(ofSeconds(5));
   }
 
-  /** As under a quota: it runs for 10 ms in every 30, so that no step is ever very late. */
-  private static void ration(Scenario s, Machine machine) {
-    machine.running().pause();
-    s.world.after(20 * World.MS, machine.running()::resume);
-    s.world.after(30 * World.MS, () -> ration(s, machine));
-  }
-
   @Test
   void aLeaderThatIsPausedOftenButBrieflyHandsOverOnceWithinASecond() {
-    assertThat(timeToHandOver(7, SlowLeaderTest::ration)).isLessThan(ofSeconds(1));
+    assertThat(timeToHandOver(7, Scenario::ration)).isLessThan(ofSeconds(1));
   }
 
   @Test
@@ -162,7 +155,7 @@ class SlowLeaderTest {
     Scenario s = settled(5);
     long term = s.term();
     Machine spared = s.allBut(s.leader()).getLast();
-    s.allBut(spared).forEach(machine -> ration(s, machine));
+    s.allBut(spared).forEach(machine -> s.ration(machine));
 
     s.run(ofSeconds(10));
 
@@ -175,7 +168,7 @@ class SlowLeaderTest {
     Machine old = s.leader();
     for (Machine rationed : s.region("east").stream().filter(m -> !m.equals(old)).toList()) {
       assertThat(rationed.running().service().lagNanos()).isLessThan(20 * World.MS);
-      ration(s, rationed);
+      s.ration(rationed);
       s.run(ofSeconds(1));
       assertThat(rationed.running().service().lagNanos()).isGreaterThan(50 * World.MS);
     }
