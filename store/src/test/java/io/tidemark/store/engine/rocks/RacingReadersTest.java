@@ -21,9 +21,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Transaction N rewrites key N modulo {@link #KEYS} in every table, so any version is known. */
+/**
+ * Transaction N rewrites key N modulo {@link #KEYS} in every table, and adds a guest that stays for
+ * {@link #STAY} transactions. So any version is known.
+ */
 class RacingReadersTest {
   private static final int KEYS = 7;
+  private static final int STAY = 60;
 
   @Test
   void readersSeeTheirVersionWhileCachesAreWrittenAndBuffersAreReused(@TempDir Path folder)
@@ -55,7 +59,13 @@ class RacingReadersTest {
     for (int i = 0; i < transactions; i++) {
       long seqno = rig.engine.position().seqno() + 1;
       rig.commit(
-          writer -> Rig.SPACES.forEach(space -> writer.write(keyOf(space, seqno), valueOf(seqno))));
+          writer -> {
+            for (Space space : Rig.SPACES) {
+              writer.write(keyOf(space, seqno), valueOf(seqno));
+              writer.write(guestOf(space, seqno), valueOf(seqno));
+              writer.write(guestOf(space, seqno - STAY), null);
+            }
+          });
     }
   }
 
@@ -72,12 +82,21 @@ class RacingReadersTest {
             assertThat(rows.value()).isEqualTo(expected);
           }
         }
+        for (long seqno = Math.max(1, version - 2 * STAY); seqno < version + STAY; seqno++) {
+          boolean isThere = seqno <= version && version < seqno + STAY;
+          assertThat(view.get(guestOf(space, seqno)))
+              .isEqualTo(isThere ? new Versioned(1, seqno, valueOf(seqno)) : null);
+        }
       }
     } while (!done.get());
   }
 
   private static byte[] keyOf(Space space, long seqno) {
     return Rig.key(space, "k" + seqno % KEYS);
+  }
+
+  private static byte[] guestOf(Space space, long seqno) {
+    return Rig.key(space, "guest" + seqno);
   }
 
   private static byte[] valueOf(long seqno) {

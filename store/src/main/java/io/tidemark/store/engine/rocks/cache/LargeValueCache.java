@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * flush writes through it. Every replica needs the value that a write replaces, for its history,
  * and RocksDB takes ten times as long to find one, even in its own caches.
  *
- * <p>It has the invariant of the {@link HotCache}, and answers for the same views.
+ * <p>It has the invariant of the {@link HotCache}, and answers for the same views. An entry with
+ * no value says that its key is absent. It has no version, so it answers only for the views that
+ * include the last flush.
  */
 public final class LargeValueCache implements AutoCloseable {
   private static final int RINGS = 16;
@@ -39,7 +41,7 @@ public final class LargeValueCache implements AutoCloseable {
     return Arrays.stream(rings).mapToLong(ValueRing::usedBytes).sum();
   }
 
-  /** The key's value in a view, or null if the cache cannot tell. */
+  /** The key's value in a view, {@link HotCache#ABSENT}, or null if the cache cannot tell. */
   public @Nullable Versioned get(byte[] key, long hash, long viewSeqno) {
     byte[] entry;
     try {
@@ -50,11 +52,14 @@ public final class LargeValueCache implements AutoCloseable {
     if (entry == null) {
       return null;
     }
+    if (entry.length == key.length) {
+      return viewSeqno >= seqno ? HotCache.ABSENT : null;
+    }
     Versioned found = StoredValue.decode(entry, key.length, entry.length - key.length);
     return found.seqno() <= viewSeqno ? found : null;
   }
 
-  /** Offers what a reader found in the files, as {@link HotCache#fill} does. */
+  /** Offers what a reader found in the files, as {@link HotCache#fill} does; no bytes for nothing. */
   public void fill(byte[] key, long hash, byte[] stored, long viewSeqno) {
     ValueRing ring = ringOf(hash);
     try {

@@ -351,6 +351,8 @@ public final class ReadState implements RecordSource {
     byte[] stored = column == Column.RECORD ? recordRow(key) : snapshot.get(column, key);
     if (stored != null && fillsCache) {
       fill(column, key, hash, stored);
+    } else if (fillsCache && column == Column.LARGE) {
+      fill(column, key, hash, new byte[0]);
     }
     return stored == null ? null : StoredValue.decode(stored);
   }

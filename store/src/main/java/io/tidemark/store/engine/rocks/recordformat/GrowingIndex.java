@@ -6,6 +6,7 @@ import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.owner.OwnerRange;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,15 +55,14 @@ public final class GrowingIndex implements FileIndex {
 
   /** The owners in key order, and how many bytes of rows lay before each when they were counted. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  private record Sorted(List<Owner> owners, int[] bytesBefore) {
+  private record Counted(List<Owner> owners, int[] bytesBefore) {
     int bytes() {
       return bytesBefore[owners.size()];
     }
-
-    int firstReaching(byte[] edge) {
-      return Halving.firstMatch(owners, owner -> !WantedRows.liesBelow(owner.marked, edge));
-    }
   }
+
+  private static final Comparator<Owner> KEY_ORDER =
+      (one, other) -> Arrays.compareUnsigned(one.marked, other.marked);
 
   private final byte[] phrases;
   private final List<Owner> owners = new ArrayList<>();
@@ -73,7 +73,8 @@ public final class GrowingIndex implements FileIndex {
   private RowTable.Published grouped;
 
   private final Object sorting = new Object();
-  private Sorted sorted = new Sorted(List.of(), new int[1]);
+  private Owner[] sorted = {};
+  private Counted counted = new Counted(List.of(), new int[1]);
 
   /** Takes a table that is still empty. */
   public GrowingIndex(RowTable table, byte[] phrases) {
@@ -93,7 +94,15 @@ public final class GrowingIndex implements FileIndex {
   }
 
   public List<Owner> ownersInOrder() {
-    return sorted().owners;
+    synchronized (sorting) {
+      List<Owner> added;
+      synchronized (this) {
+        group();
+        added = new ArrayList<>(owners.subList(sorted.length, owners.size()));
+      }
+      sorted = added.isEmpty() ? sorted : merged(sorted, added);
+      return Arrays.asList(sorted);
+    }
   }
 
   @Override
@@ -134,8 +143,8 @@ public final class GrowingIndex implements FileIndex {
 
   @Override
   public double shareBelow(byte[] edge) {
-    Sorted all = sorted();
-    int at = all.firstReaching(edge);
+    Counted all = counted();
+    int at = firstReaching(all.owners, edge);
     int below = all.bytesBefore[at];
     if (at < all.owners.size()) {
       Owner owner = all.owners.get(at);
@@ -156,33 +165,49 @@ public final class GrowingIndex implements FileIndex {
         return owner == null ? List.of() : List.of(owner);
       }
     }
-    Sorted all = sorted();
-    int from = all.firstReaching(range.from());
-    int to = Math.clamp(all.firstReaching(range.to()) + 1L, from, all.owners.size());
-    List<Owner> within = all.owners.subList(from, to);
+    List<Owner> all = ownersInOrder();
+    int from = firstReaching(all, range.from());
+    int to = Math.clamp(firstReaching(all, range.to()) + 1L, from, all.size());
+    List<Owner> within = all.subList(from, to);
     return range.reverse() ? within.reversed() : within;
   }
 
-  private Sorted sorted() {
-    synchronized (sorting) {
-      List<Owner> all;
-      synchronized (this) {
-        group();
-        if (owners.size() == sorted.owners.size()
-            && grouped.offsets()[grouped.count()] <= sorted.bytes() + sorted.bytes() / 4) {
-          return sorted;
-        }
-        all = new ArrayList<>(sorted.owners);
-        all.addAll(owners.subList(all.size(), owners.size()));
-      }
-      all.sort((one, other) -> Arrays.compareUnsigned(one.marked, other.marked));
-      int[] bytesBefore = new int[all.size() + 1];
-      for (int i = 0; i < all.size(); i++) {
-        bytesBefore[i + 1] = bytesBefore[i] + all.get(i).bytes; // An old count is good enough.
-      }
-      sorted = new Sorted(all, bytesBefore);
-      return sorted;
+  private static int firstReaching(List<Owner> inOrder, byte[] edge) {
+    return Halving.firstMatch(inOrder, owner -> !WantedRows.liesBelow(owner.marked, edge));
+  }
+
+  /** Nearly every scan of a busy file finds a few new owners, so the others are only copied. */
+  private static Owner[] merged(Owner[] inOrder, List<Owner> added) {
+    added.sort(KEY_ORDER);
+    var all = new Owner[inOrder.length + added.size()];
+    int copied = 0;
+    for (int i = 0; i < added.size(); i++) {
+      int place = -1 - Arrays.binarySearch(inOrder, copied, inOrder.length, added.get(i), KEY_ORDER);
+      System.arraycopy(inOrder, copied, all, copied + i, place - copied);
+      all[place + i] = added.get(i);
+      copied = place;
     }
+    System.arraycopy(inOrder, copied, all, copied + added.size(), inOrder.length - copied);
+    return all;
+  }
+
+  private Counted counted() {
+    synchronized (sorting) {
+      List<Owner> all = ownersInOrder();
+      if (all.size() > counted.owners.size()
+          || groupedBytes() > counted.bytes() + counted.bytes() / 4) {
+        int[] bytesBefore = new int[all.size() + 1];
+        for (int i = 0; i < all.size(); i++) {
+          bytesBefore[i + 1] = bytesBefore[i] + all.get(i).bytes; // An old count is good enough.
+        }
+        counted = new Counted(all, bytesBefore);
+      }
+      return counted;
+    }
+  }
+
+  private synchronized int groupedBytes() {
+    return grouped.offsets()[grouped.count()];
   }
 
   private void group() {
