@@ -1,6 +1,6 @@
 # A lone voter on a lossy link
 
-**Decided:** while lost packets hold up commits at a deciding voter that has no neighbour, the leader sends it each message twice.
+**Decided:** while lost packets hold up commits at a deciding voter that has no neighbour, the leader sends it each message twice, on two streams, if the second can leave at once.
 **Still holds:** yes.
 **Superseded by:** nothing.
 
@@ -38,13 +38,30 @@ So the reference rig, whose second voter is only 4 ms further, never pays the ex
 
 ## In the simulator
 
-`RelayTest` has three voters, 80 ms to the nearest, and 1% of messages stalling their stream. The floor is 40 ms.
+`RelayTest` has three voters, and 80 ms to the nearest. The floor is 40 ms.
 
-| | The leader's copies | Time to a majority at p50; p99, ms |
-| --- | --- | --- |
-| No loss | 2 | 40.5; 42 |
-| Loss, before | 2 | 40.6; 123 |
-| Loss, now | 3 | 40.3; 66 |
+| Messages that stall their stream | The leader's copies | Time to a majority at p50; p99, ms | With the rule |
+| --- | --- | --- | --- |
+| None | 2 | 40.5; 42 | The same |
+| 1% | 2, and 3 with the rule | 40.6; 123 | 40.3; 66 |
+| 3% | The same | 87; 125 | 40.5; 111 |
 
-What remains is both copies' streams standing still together. **Seven nodes gain nothing from this,** unless one of the deciding region's two is down.
-Real TCP also shrinks its window at each loss, which neither the emulator nor the simulator does. The rule has not run under real loss.
+What remains is both copies' streams standing still together.
+
+## A wrong guess: real TCP
+
+**The first version won on the emulator, and lost on real TCP.** It simply sent the message again. But the emulator never shrinks a window. Real Reno streams soon had no room, so both copies took the same spare stream, where one loss held up both.
+
+So the peer links alone carried 20 MB a second, in messages of 20 KB, through a TUN device that delays and drops packets, in a network namespace of their own. The figures are the ms by which the log's gapless end was late, at p50; p90; p99, for each of two runs.
+
+| Round trip, loss, MTU | One copy | Simply again | **Another stream, and only if it has room** |
+| --- | --- | --- | --- |
+| 24 ms, 0.03%, 1,500 | 0.5; 4.6; 30 and 0.5; 5.0; 24 | 0.7; 14; 25 and 0.7; 15; 27 | 0.5; 1.7; 12 and 0.5; 1.8; 11 |
+| 64 ms, 0.01%, 1,500 | 0.4; 11; 61 and 0.5; 13; 61 | 0.4; 24; 61, one run | 0.5; 1.2; 22 and 0.5; 1.2; 5.8 |
+| 64 ms, 0.05%, 8,500 | 0.3; 14; 66 and 0.3; 5.0; 68 | 0.4; 22; 61 and 0.4; 26; 61 | 0.2; 0.6; 3.7 and 0.3; 0.7; 4.8 |
+| 64 ms, 0.1%, 1,500 | 19; 59; 66 and 24; 59; 66 | 43; 63; 97 and 43; 62; 66 | 0.6; 48; 154 and 0.8; 48; 64 |
+
+The middle column is from a few minutes earlier than the others. One further batch is left out, because other work took its cores and all three ways fell seconds behind.
+Whole nodes have not run under real loss.
+
+**Seven nodes gain nothing from this,** unless one of the deciding region's two is down. A proposal's second copy still goes on any other stream, however full, and may gain from the same rule.

@@ -156,11 +156,9 @@ final class Paths {
     }
   }
 
-  /** The route of a second copy of each new message, if this follower is to get one. */
-  @Nullable Route secondTo(Progress follower, long now) {
-    return follower.link().wantsTwoCopies(now) && follower.isDecisive() && now >= congestedUntil
-        ? Route.direct(routes.leader(), follower.name())
-        : null;
+  /** Whether this follower is to get a second copy of each new message. */
+  boolean needsSpare(Progress follower, long now) {
+    return follower.link().wantsTwoCopies(now) && follower.isDecisive() && now >= congestedUntil;
   }
 
   /** Whether the copy that it waits for is held up behind the leader's full link, or a relay. */

@@ -188,9 +188,8 @@ public final class Replicator {
         };
     sendNew(to, route, entries, now);
     for (Progress follower : to) {
-      Route second = paths.secondTo(follower, now);
-      if (second != null) {
-        ship(second, entries);
+      if (paths.needsSpare(follower, now)) {
+        host.sendSpare(follower.name(), messageOf(entries));
       }
     }
   }
@@ -285,7 +284,10 @@ public final class Replicator {
   }
 
   private void ship(Route route, List<LogEntry> entries) {
-    long term = state.term();
-    host.sendBulk(route, new Append(state.origin(), term, log.committed().seqno(), entries));
+    host.sendBulk(route, messageOf(entries));
+  }
+
+  private Append messageOf(List<LogEntry> entries) {
+    return new Append(state.origin(), state.term(), log.committed().seqno(), entries);
   }
 }

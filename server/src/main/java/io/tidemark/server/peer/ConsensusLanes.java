@@ -34,19 +34,28 @@ public final class ConsensusLanes {
 
   /** Packs and encodes the message once, and starts it on its route. */
   public void sendBulk(Route route, Message.Bulk message) {
+    encode(route, message, frame -> passOn(route, frame));
+  }
+
+  /** See {@link Link#sendSpare}. */
+  public void sendSpare(String to, Message.Bulk message) {
+    encode(Route.direct(self, to), message, frame -> peers.sendSpare(to, frame));
+  }
+
+  private void encode(Route route, Message.Bulk message, Consumer<byte[]> sender) {
     long bytes = 0;
     for (LogEntry entry : message.entries()) {
       bytes += entry.payload().length;
     }
-    peers.packer().pack(bytes, () -> encodeAndSend(route, message));
+    peers.packer().pack(bytes, () -> sender.accept(frameOf(route, message)));
   }
 
-  private void encodeAndSend(Route route, Message.Bulk message) {
+  private static byte[] frameOf(Route route, Message.Bulk message) {
     var routed = Peer.Routed.newBuilder().setMessage(MessageCodec.encode(message));
     for (Route.Hop hop : route.hops()) {
       routed.addHops(Peer.Routed.Hop.newBuilder().setFrom(hop.from()).setTo(hop.to()));
     }
-    passOn(route, PeerFrames.of(Topic.ENTRIES, routed.build()));
+    return PeerFrames.of(Topic.ENTRIES, routed.build());
   }
 
   private void receive(String peer, Peer.Consensus message) {

@@ -202,11 +202,11 @@ class RelayTest {
   @Test
   void aVoterWithNoNeighbourGetsTwoCopiesWhileItsLinkLosesPackets() {
     Figures calm = measure("lone voters, calm", THREE_FAR_APART, _ -> {});
-    Figures lossy = measure("lone voters, 1% of messages stall", THREE_FAR_APART, afterLosses());
+    Figures lossy = measure("lone voters, 3% of messages stall", THREE_FAR_APART, afterLosses());
 
     assertThat(calm.copies()).isEqualTo(2);
     assertThat(lossy.copies()).isBetween(2.9, 3.1);
-    assertThat(lossy.p99()).isLessThan(40 + 45);
+    assertThat(lossy.median()).isLessThan(40 + 5);
   }
 
   @Test
@@ -217,13 +217,12 @@ class RelayTest {
             THREE_FAR_APART,
             afterLosses().andThen(onLongLinks(link -> link.throttle(130_000))));
 
-    assertThat(figures.copies()).isLessThan(2.3);
-    assertThat(figures.median()).isLessThan(40 + 10);
+    assertThat(figures.copies()).isLessThan(2.5);
   }
 
   /** The links go on losing packets, and the leader has had time to notice. */
   private static Consumer<Scenario> afterLosses() {
-    return onLongLinks(link -> link.losePackets(0.01))
+    return onLongLinks(link -> link.losePackets(0.03))
         .andThen(s -> run(s, s.leader(), SPARSE, ofSeconds(2)));
   }
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * flush writes through it. Every replica needs the value that a write replaces, for its history,
  * and RocksDB takes ten times as long to find one, even in its own caches.
  *
- * <p>It has the invariant of the {@link HotCache}, and answers for the same views. An entry with
- * no value says that its key is absent. It has no version, so it answers only for the views that
+ * <p>It has the invariant of the {@link HotCache}, and answers for the same views. An entry with no
+ * value says that its key is absent. It has no version, so it answers only for the views that
  * include the last flush.
  */
 public final class LargeValueCache implements AutoCloseable {
@@ -59,7 +59,9 @@ public final class LargeValueCache implements AutoCloseable {
     return found.seqno() <= viewSeqno ? found : null;
   }
 
-  /** Offers what a reader found in the files, as {@link HotCache#fill} does; no bytes for nothing. */
+  /**
+   * Offers what a reader found in the files, as {@link HotCache#fill} does; no bytes for nothing.
+   */
   public void fill(byte[] key, long hash, byte[] stored, long viewSeqno) {
     ValueRing ring = ringOf(hash);
     try {

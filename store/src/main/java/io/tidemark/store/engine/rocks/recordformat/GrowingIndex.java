@@ -182,7 +182,8 @@ public final class GrowingIndex implements FileIndex {
     var all = new Owner[inOrder.length + added.size()];
     int copied = 0;
     for (int i = 0; i < added.size(); i++) {
-      int place = -1 - Arrays.binarySearch(inOrder, copied, inOrder.length, added.get(i), KEY_ORDER);
+      int place =
+          -1 - Arrays.binarySearch(inOrder, copied, inOrder.length, added.get(i), KEY_ORDER);
       System.arraycopy(inOrder, copied, all, copied + i, place - copied);
       all[place + i] = added.get(i);
       copied = place;
