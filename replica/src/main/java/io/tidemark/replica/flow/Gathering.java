@@ -28,28 +28,28 @@ public record Gathering(long leastNanos, long mostNanos, long stretchNanos) {
   private static final long SHORTEST_WAIT_NANOS = 250_000;
 
   /** It bounds what callers lose who wait for each answer before they send again. */
-  private static final int STRETCHES_PER_COMMIT = 4;
+  private static final int STRETCHES_PER_COMMIT = 3;
 
-  private static final long LONGEST_STRETCH_NANOS = 6_000_000;
+  private static final long LONGEST_STRETCH_NANOS = 8_000_000;
 
   private static final int ROOMY_PERCENT = 60;
   private static final int BUSY_PERCENT = 75;
-  private static final int FULL_PERCENT = 90;
+  private static final int FULL_PERCENT = 95;
 
   /**
    * Applies the rule.
    *
    * @param commitNanos what a commit takes from the start of its run, when nothing queues
+   * @param spacingNanos how far apart the leader's entries are. Two proposals for each are enough
    * @param loadPercent for how much of the time the node's cores have lately been busy
    */
-  public static Gathering of(long commitNanos, int loadPercent) {
+  public static Gathering of(long commitNanos, long spacingNanos, int loadPercent) {
     long most = Math.min(commitNanos / WAITS_PER_COMMIT, LONGEST_WAIT_NANOS);
     if (most < WORTHWHILE_NANOS) {
       return NONE;
     }
-    long least =
-        SHORTEST_WAIT_NANOS
-            + partOf(most - SHORTEST_WAIT_NANOS, loadPercent, ROOMY_PERCENT, BUSY_PERCENT);
+    long shortest = Math.clamp(spacingNanos / 2, SHORTEST_WAIT_NANOS, most);
+    long least = shortest + partOf(most - shortest, loadPercent, ROOMY_PERCENT, BUSY_PERCENT);
     long stretch = Math.min(commitNanos / STRETCHES_PER_COMMIT, LONGEST_STRETCH_NANOS);
     return new Gathering(least, most, partOf(stretch, loadPercent, BUSY_PERCENT, FULL_PERCENT));
   }

@@ -423,7 +423,8 @@ public final class Proposer implements WriteFlow {
     electionBacklog.update(contact, writeQueue);
     saturated = !electionBacklog.waitsForLeader() && writeQueue.hasLateStart(nowNanos);
     commitWaits = writeQueue.commitWaits();
-    gathering = Gathering.of(writeQueue.leastCommitNanos(), host.loadPercent());
+    gathering =
+        Gathering.of(writeQueue.leastCommitNanos(), contact.spacingNanos(), host.loadPercent());
     inflight.askAgainIfDue();
     replica.consensus().setProposalsQueue(inflight.isQueuedOnTheLink());
     gates.sample(

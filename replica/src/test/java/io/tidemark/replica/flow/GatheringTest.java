@@ -10,7 +10,7 @@ class GatheringTest {
 
   @Test
   void withCoresToSpareAWriteWaitsOnlyForAFewOthers() {
-    Gathering roomy = Gathering.of(20 * MS, 60);
+    Gathering roomy = Gathering.of(20 * MS, 0, 60);
 
     assertThat(roomy.stretchNanos()).isZero();
     assertThat(roomy.nanosFor(0, MS)).isZero();
@@ -21,20 +21,25 @@ class GatheringTest {
   }
 
   @Test
-  void aBusyNodeGivesEveryStreamTheWholeWait() {
-    assertThat(Gathering.of(20 * MS, 75)).isEqualTo(new Gathering(MS, MS, 0));
+  void aLeaderWhoseEntriesAreFarApartIsSentNoMoreThanTwoProposalsForEach() {
+    assertThat(Gathering.of(20 * MS, 3 * MS / 2, 0).nanosFor(1000, MS)).isEqualTo(3 * MS / 4);
   }
 
   @Test
-  void theStretchGrowsWithTheLoadToAQuarterOfACommit() {
-    assertThat(Gathering.of(20 * MS, 81).stretchNanos()).isEqualTo(2 * MS);
-    assertThat(Gathering.of(20 * MS, 100).stretchNanos()).isEqualTo(5 * MS);
-    assertThat(Gathering.of(200 * MS, 100)).isEqualTo(new Gathering(MS, MS, 6 * MS));
+  void aBusyNodeGivesEveryStreamTheWholeWait() {
+    assertThat(Gathering.of(20 * MS, 0, 75)).isEqualTo(new Gathering(MS, MS, 0));
+  }
+
+  @Test
+  void theStretchGrowsWithTheLoadToAThirdOfACommit() {
+    assertThat(Gathering.of(21 * MS, 0, 85).stretchNanos()).isEqualTo(7 * MS / 2);
+    assertThat(Gathering.of(21 * MS, 0, 100).stretchNanos()).isEqualTo(7 * MS);
+    assertThat(Gathering.of(200 * MS, 0, 100)).isEqualTo(new Gathering(MS, MS, 8 * MS));
   }
 
   @Test
   void writesThatCommitQuicklyWaitForNothingAtAnyLoad() {
-    assertThat(Gathering.of(0, 100)).isEqualTo(Gathering.NONE);
-    assertThat(Gathering.of(7 * MS, 100)).isEqualTo(Gathering.NONE);
+    assertThat(Gathering.of(0, 0, 100)).isEqualTo(Gathering.NONE);
+    assertThat(Gathering.of(7 * MS, 0, 100)).isEqualTo(Gathering.NONE);
   }
 }
