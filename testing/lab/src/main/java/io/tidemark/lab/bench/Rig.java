@@ -34,6 +34,7 @@ final class Rig extends Scenario {
   private static final int REFERENCE_VOTERS = 7;
   private static final double OVERLOAD = 1.5;
   private static final Duration OVERLOAD_LENGTH = Duration.ofSeconds(10);
+  private static final Duration STATUS_PERIOD = Duration.ofMillis(450);
   private static final int MOST_WARM_UPS = 4;
   private static final int MOST_CONFIRMATIONS = 4;
   private static final double CONFIRMATION_STRIDE = 0.94;
@@ -122,6 +123,7 @@ final class Rig extends Scenario {
     double share = session.load().shared().population().share(seating.measuredBanks());
     session.summary().put("cores", cores).put("follower_share", Figures.rounded(share));
     session.meter().describeOnly(Layout.FOLLOWER);
+    session.load().watch().slowTo(STATUS_PERIOD);
     layout.rest().confineThisProcess();
     try {
       LocalCluster cluster = venue.local().orElseThrow();

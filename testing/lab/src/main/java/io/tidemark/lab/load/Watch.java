@@ -13,12 +13,11 @@ import java.util.stream.Collectors;
 
 /** Asks every node for its status several times a second, and so knows the floor of a wait. */
 public final class Watch implements AutoCloseable {
-  private static final Duration PERIOD = Duration.ofMillis(100);
-
   private final ClusterFile cluster;
   private final List<Thread> threads;
   private final List<Consumer<NodeStatus>> listeners = new CopyOnWriteArrayList<>();
   private volatile Reign reign;
+  private volatile Duration period = Duration.ofMillis(100);
   private int leadersSeen = 1;
 
   /** A leader, and the floor that it gives a bank in each region. */
@@ -48,6 +47,11 @@ public final class Watch implements AutoCloseable {
     listeners.add(listener);
   }
 
+  /** Asks less often. Each answer holds up a node's client port for a millisecond or two. */
+  public void slowTo(Duration longer) {
+    period = longer;
+  }
+
   long floorNanos(String region) {
     return reign.floorNanos().getOrDefault(region, 0L);
   }
@@ -75,7 +79,7 @@ public final class Watch implements AutoCloseable {
     try {
       while (true) {
         nodes.status(node).ifPresent(this::heard);
-        Thread.sleep(PERIOD);
+        Thread.sleep(period);
       }
     } catch (InterruptedException _) {
       // Closed.
