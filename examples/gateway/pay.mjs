@@ -7,7 +7,15 @@
 // After a crash, run it again on the same input. It needs only Node.js 18.3 or later.
 // @ts-check
 
-import { existsSync, fsyncSync, closeSync, openSync, readFileSync, renameSync, writeSync } from "node:fs";
+import {
+  closeSync,
+  existsSync,
+  fsyncSync,
+  openSync,
+  readFileSync,
+  renameSync,
+  writeSync,
+} from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
 
@@ -32,7 +40,10 @@ class Gateway {
   async ask(path, body) {
     const request = { method: body ? "POST" : "GET", headers: this.headers, body };
     for (const pause = patience(); ; await pause()) {
-      const reply = await fetch(this.url + path, { ...request, signal: AbortSignal.timeout(60_000) })
+      const reply = await fetch(this.url + path, {
+        ...request,
+        signal: AbortSignal.timeout(60_000),
+      })
         .then((response) => response.json())
         .catch(() => ({ error: "UNKNOWN", retryable: true }));
       if (!reply.error) return reply;
@@ -49,7 +60,9 @@ class Gateway {
     const final = [];
     for (const pause = patience(); ; await pause()) {
       const { results } = await this.ask("calls", `{"calls": [${calls.map((call) => call.line)}]}`);
-      calls.forEach((call, i) => results[i].retryable || final.push([call, results[i]]));
+      final.push(
+        ...calls.map((call, i) => [call, results[i]]).filter(([, result]) => !result.retryable),
+      );
       calls = calls.filter((_, i) => results[i].retryable);
       if (calls.length === 0) break;
     }
@@ -72,7 +85,8 @@ class Gateway {
 function patience() {
   const deadline = performance.now() + PATIENCE_MS;
   return () => {
-    if (performance.now() > deadline) throw new Error("no final answer, so run this again on the same input");
+    if (performance.now() > deadline)
+      throw new Error("no final answer, so run this again on the same input");
     return sleep(100);
   };
 }
@@ -81,7 +95,8 @@ function patience() {
 function describe([call, result]) {
   const name = JSON.stringify(call.fields.request_id);
   // A refusal speaks only for its own attempt.
-  if (result.error) return `${name} ${result.error}, unless an earlier attempt paid: ${result.message}\n`;
+  if (result.error)
+    return `${name} ${result.error}, unless an earlier attempt paid: ${result.message}\n`;
   // HTTP 200 and Committed are not enough: a decline has moved no money.
   return `${name} ${result.txid} ${result.declined ? result.result.declined : "paid"}\n`;
 }
@@ -110,7 +125,9 @@ function parse(line) {
     fields = null;
   }
   if (typeof fields?.request_id !== "string") {
-    throw new Error(`this line is no call with a request_id, and was not sent: ${JSON.stringify(line)}`);
+    throw new Error(
+      `this line is no call with a request_id, and was not sent: ${JSON.stringify(line)}`,
+    );
   }
   return { line, fields };
 }
@@ -145,7 +162,9 @@ function movement(event, account) {
   }
   /** @type {Json[]} */
   const legs = event.type === "funding" ? [event] : (event.legs ?? []);
-  return legs.filter((leg) => leg.account === account).reduce((sum, leg) => sum + BigInt(leg.amount), 0n);
+  return legs
+    .filter((leg) => leg.account === account)
+    .reduce((sum, leg) => sum + BigInt(leg.amount), 0n);
 }
 
 /**
@@ -192,7 +211,10 @@ async function run(gateway, account, file) {
     for (const [call, result] of answered) {
       if (result.error) {
         refused++;
-      } else if (call.fields.procedure === "ledger.transfer" && isAfter(result.txid, books.cursor)) {
+      } else if (
+        call.fields.procedure === "ledger.transfer" &&
+        isAfter(result.txid, books.cursor)
+      ) {
         due.set(call.fields.request_id, result.declined ? 0 : 1);
       }
     }
@@ -210,7 +232,8 @@ async function run(gateway, account, file) {
   const found = [...due]
     .filter(([name, times]) => (heard.get(name) ?? 0) !== times)
     .map(([name]) => `${name} paid ${heard.get(name) ?? 0} times`);
-  if (books.balance !== ledger.balance) found.push(`the events lead to ${books.balance}, not to ${ledger.balance}`);
+  if (books.balance !== ledger.balance)
+    found.push(`the events lead to ${books.balance}, not to ${ledger.balance}`);
   if (refused) found.push(`${refused} calls were refused; look up their request IDs`);
   if (found.length) throw new Error(found.join("\n"));
   const paid = [...due.values()].reduce((sum, times) => sum + times, 0);
@@ -219,11 +242,17 @@ async function run(gateway, account, file) {
 
 try {
   const { values, positionals } = parseArgs({
-    options: { port: { type: "string" }, "token-file": { type: "string" }, books: { type: "string" } },
+    options: {
+      port: { type: "string" },
+      "token-file": { type: "string" },
+      books: { type: "string" },
+    },
     allowPositionals: true,
   });
   if (positionals.length !== 1 || !values["token-file"] || !values.books) {
-    throw new Error("usage: node pay.mjs ACCOUNT --token-file FILE --books FILE [--port 7390] < CALLS");
+    throw new Error(
+      "usage: node pay.mjs ACCOUNT --token-file FILE --books FILE [--port 7390] < CALLS",
+    );
   }
   const token = readFileSync(values["token-file"], "utf8").trim();
   await run(new Gateway(values.port ?? "7390", token), positionals[0], values.books);

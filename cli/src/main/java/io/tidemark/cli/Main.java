@@ -5,6 +5,7 @@ import io.tidemark.admin.Verb;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.cli.console.ConsoleCommand;
 import io.tidemark.cli.export.ExportCommand;
 import io.tidemark.cli.gateway.GatewayCommand;
 import io.tidemark.cli.ledger.LedgerCommand;
@@ -100,6 +101,7 @@ public final class Main {
           LedgerCommand.class,
           AppCommand.class,
           TopCommand.class,
+          ConsoleCommand.class,
           TableCommand.class,
           ExportCommand.class,
           HotCommand.class,

@@ -1,6 +1,5 @@
 package io.tidemark.cli.gateway;
 
-import com.google.common.base.Throwables;
 import com.linecorp.armeria.common.AggregatedHttpRequest;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.HttpRequest;
@@ -12,6 +11,7 @@ import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
+import io.tidemark.cli.loopback.Loopback;
 import io.tidemark.client.Relay;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.ledger.Ledger;
@@ -26,17 +26,13 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.WriteRequest;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The HTTP server on loopback, which gives each request that passes the door to the client. */
 final class Gateway implements AutoCloseable {
-  private static final String HOST = "127.0.0.1";
   private static final long ROOM_BYTES = 256 << 20;
 
   /** What a request, and each call in a list, is counted as beyond its own bytes. */
@@ -63,8 +59,7 @@ final class Gateway implements AutoCloseable {
     this.heads = heads;
     this.timeout = timeout;
     server =
-        Server.builder()
-            .http(new InetSocketAddress(InetAddress.ofLiteral(HOST), port))
+        Loopback.server(port)
             .workerGroup(Math.min(4, Runtime.getRuntime().availableProcessors()))
             .maxNumConnections(4096)
             .http1MaxInitialLineLength(16 << 10)
@@ -82,18 +77,11 @@ final class Gateway implements AutoCloseable {
             .errorHandler(Responses::toThrown)
             .build(this::receive)
             .build();
-    try {
-      server.start().join();
-    } catch (CompletionException e) {
-      throw new IOException(
-          "cannot listen on %s:%d: %s"
-              .formatted(HOST, port, Throwables.getRootCause(e).getMessage()),
-          e);
-    }
+    Loopback.start(server, port);
   }
 
   String url() {
-    return "http://" + HOST + ":" + server.activeLocalPort();
+    return Loopback.urlOf(server);
   }
 
   void awaitEnd() throws InterruptedException {

@@ -1,5 +1,6 @@
 package io.tidemark.cli.gateway;
 
+import io.tidemark.cli.loopback.Loopback;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
 import io.tidemark.client.TidemarkClient;
@@ -31,9 +32,7 @@ public final class GatewayCommand extends ClientCommand {
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
-    if (port < 0 || port > 65_535) {
-      throw new IllegalArgumentException("--port must be from 0 to 65535, not " + port);
-    }
+    Loopback.requirePort(port);
     TidemarkClient client = client();
     String identity = identityName();
     Path file = tokenFile != null ? tokenFile.toAbsolutePath() : TokenFile.beside(keyFile());

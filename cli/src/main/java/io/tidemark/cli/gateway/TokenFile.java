@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.hash.Hashing;
+import io.tidemark.cli.loopback.Token;
 import io.tidemark.cli.user.HeadFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -13,15 +14,12 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
-import java.util.HexFormat;
 
 /**
  * The file with the secret that lets a program act as the gateway's identity. It outlasts the
  * gateway, so that programs go on after a restart.
  */
 final class TokenFile {
-  private static final int RANDOM_BYTES = 32;
   private static final int MOST_BYTES = 1024;
 
   private TokenFile() {}
@@ -63,13 +61,11 @@ final class TokenFile {
 
   /** The file appears whole, and of two gateways that start together one makes it. */
   private static void make(Path file) throws IOException {
-    byte[] random = new byte[RANDOM_BYTES];
-    new SecureRandom().nextBytes(random);
     var onlyMine =
         PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
     Path draft = Files.createTempFile(file.resolveSibling(""), ".token", ".new", onlyMine);
     try {
-      Files.writeString(draft, HexFormat.of().formatHex(random), WRITE, SYNC);
+      Files.writeString(draft, Token.random().text(), WRITE, SYNC);
       Files.createLink(file, draft);
     } catch (FileAlreadyExistsException _) {
       // The other's is read.

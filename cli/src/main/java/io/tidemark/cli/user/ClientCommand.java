@@ -163,6 +163,11 @@ public abstract class ClientCommand implements Callable<Integer> {
     return StatusCommand.askAll(client(), connection).values();
   }
 
+  /** Begins to watch the cluster. Throws if no node answers. */
+  protected final ClusterWatch watch() throws IOException {
+    return new ClusterWatch(client(), connection, principal(), FolderKey.of(connection));
+  }
+
   /** The administrator's folder, for a verb that concerns all nodes and changes their files. */
   protected final ClusterFolder clusterFolder() throws IOException {
     if (connection.direct != null || connection.node != null) {

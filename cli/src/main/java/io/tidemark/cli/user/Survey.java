@@ -71,6 +71,17 @@ final class Survey {
     if (!Diagnosis.isContended(ClusterStatus.vitalsOf(answers).values())) {
       return null;
     }
+    return leadersHotKeys(answers).stream()
+        .findFirst()
+        .map(
+            hot ->
+                new Diagnosis.HotKey(
+                    hot.table(), hot.key() == null ? null : Text.show(hot.key()), hot.procedures()))
+        .orElse(null);
+  }
+
+  /** The keys most fought over, as far as the nodes that lead say so in time. */
+  List<HotKeysQuery.HotKey> leadersHotKeys(Map<String, NodeStatus> answers) {
     Map<String, HotKeysQuery.Answer> fought =
         gather(
             answers.values().stream()
@@ -79,13 +90,7 @@ final class Survey {
                 .toList(),
             node -> hotKeysOf(node).orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS),
             (_, _) -> {});
-    return HotKeysQuery.Answer.sum(List.copyOf(fought.values())).keys().stream()
-        .findFirst()
-        .map(
-            hot ->
-                new Diagnosis.HotKey(
-                    hot.table(), hot.key() == null ? null : Text.show(hot.key()), hot.procedures()))
-        .orElse(null);
+    return HotKeysQuery.Answer.sum(List.copyOf(fought.values())).keys();
   }
 
   private CompletableFuture<HotKeysQuery.Answer> hotKeysOf(String node) {

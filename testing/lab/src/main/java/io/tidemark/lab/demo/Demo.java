@@ -1,5 +1,6 @@
 package io.tidemark.lab.demo;
 
+import io.tidemark.admin.ConsoleService;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.lab.cluster.ClusterOptions;
@@ -10,6 +11,7 @@ import io.tidemark.lab.load.traffic.Population;
 import io.tidemark.lab.load.traffic.Traffic;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.net.URI;
 import java.time.Duration;
 
 /** A local cluster that runs, with bank traffic or idle, until the process is told to end. */
@@ -29,8 +31,9 @@ public final class Demo {
       cluster.file().identity(new Principal(Population.name(0), Role.MEMBER));
       // Only now, because whoever sees cluster.json may send a fault at once.
       cluster.announce();
+      URI console = ConsoleService.find().open(cluster.folder().root());
       if (rate == 0) {
-        view.show(cluster, null);
+        view.show(cluster, console, null);
         return;
       }
       var traffic = new Traffic();
@@ -41,7 +44,7 @@ public final class Demo {
         load.markDisposable();
         load.openAccounts(out::println);
         Schedule schedule = Schedule.warmUp(rate, WARM_UP).then(rate, Duration.ofDays(7));
-        view.show(cluster, load.start(schedule, _ -> {}));
+        view.show(cluster, console, load.start(schedule, _ -> {}));
       }
     }
   }

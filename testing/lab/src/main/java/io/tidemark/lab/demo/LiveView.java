@@ -9,6 +9,7 @@ import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import java.io.Console;
 import java.io.PrintStream;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -40,8 +41,8 @@ final class LiveView {
   }
 
   /** Prints what to try, and then keeps the view up to date until the cluster is closed. */
-  void show(LocalCluster cluster, @Nullable Drive drive) {
-    out.println(Suggestions.text(cluster, drive != null));
+  void show(LocalCluster cluster, URI console, @Nullable Drive drive) {
+    out.println(Suggestions.text(cluster, console, drive != null));
     long drawnLines = 0;
     while (!cluster.isClosed()) {
       List<String> awake =

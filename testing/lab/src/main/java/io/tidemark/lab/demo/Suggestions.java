@@ -3,6 +3,7 @@ package io.tidemark.lab.demo;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.LocalCluster;
+import java.net.URI;
 import java.nio.file.Path;
 
 /** What the demo tells a newcomer to try, with this cluster's names and paths filled in. */
@@ -10,7 +11,9 @@ final class Suggestions {
   private static final String TEXT =
       """
 
-      Cluster {cluster} is up, in {folder}. Ctrl-C stops it. In another terminal, try:
+      Cluster {cluster} is up, in {folder}. Ctrl-C stops it.
+      Watch it at {console}
+      In another terminal, try:
 
         {tidemark} status{dir}
 
@@ -40,11 +43,12 @@ final class Suggestions {
 
   private Suggestions() {}
 
-  static String text(LocalCluster cluster, boolean withAccounts) {
+  static String text(LocalCluster cluster, URI console, boolean withAccounts) {
     ClusterFile file = cluster.file();
     String folder = shorten(cluster.folder().root().toString());
     return TEXT.replace("{ledger}", withAccounts ? LEDGER : "")
         .replace("{tidemark}", System.getProperty("tidemark.command", "tidemark"))
+        .replace("{console}", console.toString())
         .replace("{cluster}", file.cluster())
         .replace("{folder}", folder)
         .replace("{dir}", folder.equals(ClusterFolder.DEMO) ? "" : " --dir " + folder)
