@@ -25,6 +25,11 @@ public final class Mailbox {
 
   private static final int READS_PER_TURN = 64;
 
+  /**
+   * A stretched turn has the reads of several, and handing one over costs more than answering it.
+   */
+  private static final int READS_PER_STRETCHED_TURN = 4 * READS_PER_TURN;
+
   private final EventExecutor loop;
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(TASKS_PER_TURN);
   private final Queue<Runnable> flushes = new ArrayDeque<>();
@@ -84,7 +89,7 @@ public final class Mailbox {
    */
   public boolean hasTimeForARead() {
     schedule();
-    return ++readsThisTurn <= READS_PER_TURN;
+    return ++readsThisTurn <= (holdsReplies() ? READS_PER_STRETCHED_TURN : READS_PER_TURN);
   }
 
   /** Whether replies should wait for the end of the turn, to share their messages with others. */

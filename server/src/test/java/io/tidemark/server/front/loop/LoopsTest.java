@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The loops on real threads, as the beat begins and ends. */
 @Timeout(60)
@@ -45,8 +47,10 @@ class LoopsTest {
     assertThat(loops.shutdownGracefully(0, 1, SECONDS).await(30, SECONDS)).isTrue();
   }
 
-  @Test
-  void oneThreadServesTheSocketsAndTimersOfAllLoopsOnTheBeat() throws Exception {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 4_000_000})
+  void oneThreadServesTheSocketsAndTimersOfAllLoopsOnTheBeat(long stretch) throws Exception {
+    stretchNanos.set(stretch);
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (Server server =
         Server.builder()
