@@ -55,6 +55,14 @@ public final class Catalog implements Catalogs {
   private final Map<String, String> withheldProcedures = new HashMap<>();
   private final Map<String, String> withheldApplications = new HashMap<>();
 
+  private record Declared(String name, StoredTable stored, String owner) {}
+
+  /**
+   * Most of the applications' tables again, by their names' hashes. A run asks a dozen times, and a
+   * shared map's calls to its keys are not inlined.
+   */
+  private final @Nullable Declared[] atHand = new Declared[1024];
+
   private Catalog() {}
 
   /** Refuses applications whose names clash with each other or with the server's. */
@@ -76,7 +84,9 @@ public final class Catalog implements Catalogs {
       for (Table table : application.tables()) {
         requireSound(table, name);
         claim(catalog.tableOwners, "table", table.name(), name);
-        catalog.tables.put(table.name(), storing.apply(table));
+        StoredTable stored = storing.apply(table);
+        catalog.tables.put(table.name(), stored);
+        catalog.atHand[catalog.slotOf(table.name())] = new Declared(table.name(), stored, name);
       }
       for (Procedure<?> procedure : application.procedures()) {
         claim(catalog.procedureOwners, "procedure", procedure.name(), name);
@@ -192,10 +202,13 @@ public final class Catalog implements Catalogs {
   }
 
   /** The table as the catalog has it. One that is stored otherwise than it says is refused. */
+  @SuppressWarnings("ReferenceEquality") // The declared table itself needs no comparing.
   public StoredTable stored(Table table) {
-    StoredTable stored = stored(table.name());
+    Declared declared = atHand(table.name());
+    StoredTable stored = declared != null ? declared.stored : stored(table.name());
     Table known = stored.table();
-    if (known.layout() != table.layout() || known.indexes().size() < table.indexes().size()) {
+    if (known != table
+        && (known.layout() != table.layout() || known.indexes().size() < table.indexes().size())) {
       throw TidemarkException.badRequest(
           "no application declares table " + table.name() + " with this layout and these indexes");
     }
@@ -212,10 +225,20 @@ public final class Catalog implements Catalogs {
     return retired.containsKey(table) && !tables.containsKey(table);
   }
 
-  /** Whether the table is plain, or belongs to the same application as the procedure. */
-  public boolean mayWrite(String procedure, String table) {
-    String owner = tableOwners.get(table);
-    return owner == null ? isPlain(table) : owner.equals(procedureOwners.get(procedure));
+  /** Whether the table is plain, or belongs to this application. */
+  public boolean mayWrite(@Nullable String application, String table) {
+    Declared declared = atHand(table);
+    String owner = declared != null ? declared.owner : tableOwners.get(table);
+    return owner == null ? isPlain(table) : owner.equals(application);
+  }
+
+  private @Nullable Declared atHand(String table) {
+    Declared declared = atHand[slotOf(table)];
+    return declared != null && declared.name.equals(table) ? declared : null;
+  }
+
+  private int slotOf(String table) {
+    return table.hashCode() & (atHand.length - 1);
   }
 
   /** Those that this node runs. */

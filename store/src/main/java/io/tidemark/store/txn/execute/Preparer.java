@@ -164,6 +164,7 @@ public final class Preparer {
     var attempt = new Attempt<>(this, request, request, wallMillis());
     var context =
         new TransactionContext(catalogs, options, attempt, snapshot, reads, PredictedWrites.NONE);
+    context.trustBuiltInCode();
     context.readWriteSet().stopAtRanges();
     Ending ending = run(attempt, context, snapshot, reads, PredictedWrites.NONE);
     if (ending instanceof Ending.Ran && ship(attempt, context, snapshot, ending, proposal)) {
@@ -189,6 +190,7 @@ public final class Preparer {
     var attempt = new Attempt<>(this, request, token, wallMillis());
     var context =
         new TransactionContext(catalogs, options, attempt, snapshot, reads, PredictedWrites.NONE);
+    context.trustBuiltInCode();
     Ending ending = run(attempt, context, snapshot, reads, PredictedWrites.NONE);
     if (!(ending instanceof Ending.Ran && ship(attempt, context, snapshot, ending, proposal))) {
       unshipped.accept(prepared(attempt, context, snapshot, ending));
@@ -477,10 +479,7 @@ public final class Preparer {
   /** Binding a call's arguments and writing its result run the application's code too. */
   private Result perform(
       Operation operation, TransactionContext context, Snapshot snapshot, RunningCall.Kind kind) {
-    ClassLoader loader =
-        operation instanceof Operation.Call call
-            ? context.catalog().loaderOf(call.procedure())
-            : null;
+    ClassLoader loader = operation instanceof Operation.Call call ? context.loaderOf(call) : null;
     try (var _ = ContextLoader.use(loader)) {
       return resultOf(
           operate(operation, context, snapshot, kind),

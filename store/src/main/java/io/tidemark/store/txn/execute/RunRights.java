@@ -43,7 +43,7 @@ final class RunRights extends Rights {
     }
     String table = stored.table().name();
     String writer = context.runningProcedure();
-    if (writer != null && !context.catalog().mayWrite(writer, table)) {
+    if (writer != null && !context.catalog().mayWrite(context.runningApplication(), table)) {
       throw TidemarkException.forbidden(
           "procedure %s may not write table %s".formatted(writer, table));
     }

@@ -86,10 +86,18 @@ final class TransactionContext implements StoredTransaction {
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
   private boolean isHalfDone;
+
+  /** Whether the request's own procedure is known to leave room on the stack. */
+  private boolean isShallow;
+
+  private boolean trustsBuiltInCode;
   private boolean finished;
   private boolean isQuery;
   private @Nullable KeyCheck keyCheck;
   private int appended;
+
+  /** That of the request's own procedure, once that has begun. */
+  private @Nullable String application;
 
   /** Null until the procedure calls another, numbers its calls or asks for a step at the end. */
   private @Nullable NestedCalls calls;
@@ -115,6 +123,21 @@ final class TransactionContext implements StoredTransaction {
 
   void findRightsIn(Reader state) {
     rights = state;
+  }
+
+  /**
+   * For a run at the foot of a node's executor. A procedure that is in no jar is then the program's
+   * own, and has no deep recursion, so its operations need not each ask for room on the stack.
+   */
+  void trustBuiltInCode() {
+    trustsBuiltInCode = true;
+  }
+
+  /** The loader of the request's own procedure, which is null unless it is in a jar. */
+  @Nullable ClassLoader loaderOf(Operation.Call call) {
+    ClassLoader loader = catalog().loaderOf(call.procedure());
+    isShallow = trustsBuiltInCode && loader == null;
+    return loader;
   }
 
   void findRetiredRowsIn(Preparer.RetiredRecords archive) {
@@ -547,6 +570,15 @@ final class TransactionContext implements StoredTransaction {
     return request.operation() instanceof Operation.Call call ? call.procedure() : null;
   }
 
+  /** The application of the {@link #runningProcedure}, if there is one. */
+  @Nullable String runningApplication() {
+    if (calls == null && application != null) {
+      return application;
+    }
+    String running = runningProcedure();
+    return running == null ? null : catalog().ownerOf(running);
+  }
+
   @Override
   public void atEnd(Runnable step) {
     requireUsable();
@@ -576,6 +608,7 @@ final class TransactionContext implements StoredTransaction {
   /** Notes that the procedure is about to begin. */
   void begin(Procedure<?> procedure, Bytes arguments, RunningCall.Kind kind) {
     isQuery = procedure.isQuery();
+    application = catalog().ownerOf(procedure.name());
     if (kind == RunningCall.Kind.QUERY) {
       readWriteSet.neverValidate();
     }
@@ -631,7 +664,9 @@ final class TransactionContext implements StoredTransaction {
   }
 
   private void requireUsable() {
-    StackRoom.READ.require();
+    if (!isShallow || calls != null) {
+      StackRoom.READ.require();
+    }
     if (!Thread.currentThread().equals(thread)) {
       throw new IllegalStateException("the transaction was used by another thread than its own");
     }
