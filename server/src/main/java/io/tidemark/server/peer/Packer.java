@@ -5,13 +5,19 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Decides where messages are compressed and expanded. The core thread does that itself while it has
- * time to spare, since waking another thread costs more than a small message does. The {@code
- * peer-packer} thread takes over while the core is nearly full, and takes every large message.
+ * Decides where messages are compressed and expanded. Waking another thread costs more than a small
+ * message does, so the core thread does those itself. The {@code peer-packer} thread takes large
+ * ones, and those in between while the core is nearly full.
  */
 final class Packer {
-  /** Compressing this much takes about half a millisecond. */
-  private static final int LARGE_BYTES = 256 << 10;
+  /**
+   * Acknowledgements and proposals would wait longer behind so many bytes of entries than those
+   * wait for another thread. See journal/commit-path.md.
+   */
+  private static final int LARGE_PLAIN_BYTES = 16 << 10;
+
+  /** Expanding this much takes about half a millisecond. */
+  private static final int LARGE_PACKED_BYTES = 256 << 10;
 
   // Handing over less than these would cost the core as much as the work itself.
   private static final int SMALL_PLAIN_BYTES = 8 << 10;
@@ -37,7 +43,7 @@ final class Packer {
 
   /** Runs work that compresses so many bytes and sends them, now or on the other thread. */
   void pack(long bytes, Runnable work) {
-    if (bytes < SMALL_PLAIN_BYTES || hasTimeFor(bytes)) {
+    if (bytes < (core.needsPacker() ? SMALL_PLAIN_BYTES : LARGE_PLAIN_BYTES)) {
       work.run();
     } else {
       helper.execute(work);
@@ -47,8 +53,8 @@ final class Packer {
   /** Runs work that expands so many bytes from a connection, now or on the other thread. */
   void unpack(Connection from, int bytes, Unpacking work) throws IOException {
     // A commit waits for entries, and expanding them is a tenth of a follower's work on them.
-    int smallBytes = from.lane() == Lane.BULK ? LARGE_BYTES : SMALL_PACKED_BYTES;
-    if (bytes < smallBytes || hasTimeFor(bytes)) {
+    boolean isSpared = from.lane() != Lane.BULK && core.needsPacker();
+    if (bytes < (isSpared ? SMALL_PACKED_BYTES : LARGE_PACKED_BYTES)) {
       work.run();
       return;
     }
@@ -69,9 +75,5 @@ final class Packer {
             }
           }
         });
-  }
-
-  private boolean hasTimeFor(long bytes) {
-    return bytes < LARGE_BYTES && !core.needsPacker();
   }
 }

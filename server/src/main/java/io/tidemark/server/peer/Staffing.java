@@ -7,7 +7,7 @@ package io.tidemark.server.peer;
  */
 enum Staffing {
   ALONE,
-  /** The {@link Packer} compresses and sends entries. */
+  /** The {@link Packer} also takes messages of middling size. */
   WITH_PACKER,
   /** Besides, the sockets and the replica have a thread each. */
   RELIEVED;
