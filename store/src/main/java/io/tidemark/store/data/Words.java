@@ -5,6 +5,7 @@ import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /** Reads short stretches of bytes eight at a time, where a loop or a call would cost more. */
 public final class Words {
@@ -78,6 +79,24 @@ public final class Words {
     } else {
       MemorySegment.copy(source, ValueLayout.JAVA_BYTE, from, target, to, length);
     }
+  }
+
+  /** Whether two stretches of one length have the same bytes. It is quickest for 16 to 32. */
+  public static boolean areEqual(byte[] one, int from, byte[] other, int otherFrom, int length) {
+    if (length < NAME_BYTES || length > SHORT_BYTES) {
+      return Arrays.equals(one, from, from + length, other, otherFrom, otherFrom + length);
+    }
+    int last = length - NAME_BYTES;
+    return (difference(one, from, other, otherFrom)
+            | difference(one, from + last, other, otherFrom + last))
+        == 0;
+  }
+
+  /** Zero only if the next 16 bytes are the same. */
+  private static long difference(byte[] one, int from, byte[] other, int otherFrom) {
+    return ((long) WORD.get(one, from) ^ (long) WORD.get(other, otherFrom))
+        | ((long) WORD.get(one, from + Long.BYTES)
+            ^ (long) WORD.get(other, otherFrom + Long.BYTES));
   }
 
   /** The bits that {@link #head} keeps. */

@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.data.Words;
 import io.tidemark.store.engine.Revision;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -78,10 +79,15 @@ final class Arena {
     LONG.set(chunk, at + SEQNO, seqno);
     LONG.set(chunk, at + TERM, term);
 
+    INT.set(chunk, at + PREVIOUS, NONE); // The last copy may have left bytes here.
     INT.set(chunk, at + VALUE_LENGTH, value.isAbsent() ? DELETED : value.length());
     INT.set(chunk, at + KEY_LENGTH, keyLength);
-    System.arraycopy(key.array(), key.offset(), chunk, at + KEY, keyLength);
-    System.arraycopy(value.array(), value.offset(), chunk, at + KEY + keyLength, value.length());
+    Words.append(key.array(), key.offset(), chunk, at + KEY, keyLength);
+    if (value.length() == Long.BYTES) {
+      LONG.set(chunk, at + KEY + keyLength, (long) LONG.get(value.array(), value.offset()));
+    } else {
+      Words.append(value.array(), value.offset(), chunk, at + KEY + keyLength, value.length());
+    }
     padded[USED] += size;
     return chunkNumber << OFFSET_BITS | at;
   }

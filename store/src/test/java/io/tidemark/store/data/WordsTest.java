@@ -12,6 +12,18 @@ class WordsTest {
   private static final byte[] TRICKY = {0, 1, '/', '/' ^ 1, '/' | -128, -1, 'a', 'b', 'c'};
 
   @Test
+  void stretchesAreEqualOnlyIfEachOfTheirOwnBytesIs() {
+    for (int length = 0; length < 50; length++) {
+      for (int changed = 0; changed < length + 2; changed++) {
+        byte[] other = new byte[length + 2];
+        other[changed] = 1;
+        assertThat(Words.areEqual(new byte[length + 3], 3, other, 1, length))
+            .isEqualTo(changed == 0 || changed > length);
+      }
+    }
+  }
+
+  @Test
   void everyStretchOfAnArrayReadsAsByteByByte() {
     Random random = new Random(1);
     for (int size = 1; size < 30; size++) {

@@ -3,6 +3,7 @@ package io.tidemark.store.window.counter;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.VersionSlice;
+import io.tidemark.store.data.Words;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -132,8 +133,7 @@ public final class CounterSlots {
   }
 
   private static boolean holds(byte[] chunk, int at, ByteSlice key) {
-    int from = at + KEY;
-    return Arrays.equals(
-        chunk, from, from + chunk[at + KEY_LENGTH], key.array(), key.offset(), key.end());
+    return chunk[at + KEY_LENGTH] == key.length()
+        && Words.areEqual(chunk, at + KEY, key.array(), key.offset(), key.length());
   }
 }

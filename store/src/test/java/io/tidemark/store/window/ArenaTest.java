@@ -1,0 +1,25 @@
+package io.tidemark.store.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.store.data.ByteSlice;
+import java.util.Arrays;
+import org.junit.jupiter.api.Test;
+
+class ArenaTest {
+  /** A scan asks a version for the one before it, and may do so before the writer has linked it. */
+  @Test
+  void aVersionHasNoneBeforeItUntilItIsLinkedWhateverLayAfterTheLastOnesBytes() {
+    byte[] source = new byte[100];
+    Arrays.fill(source, (byte) 7);
+    var arena = new Arena();
+    for (int length = 1; length < 40; length++) {
+      ByteSlice bytes = new ByteSlice().set(source, 0, length);
+      int address = arena.append(1, length, bytes, bytes);
+
+      assertThat(arena.previous(address)).isEqualTo(Arena.NONE);
+      assertThat(arena.key(address)).isEqualTo(bytes.toArray());
+      assertThat(arena.version(address).value()).isEqualTo(bytes.toArray());
+    }
+  }
+}
