@@ -1,6 +1,0 @@
-import java.net.*; import java.util.*; import java.util.function.*; import java.io.*;
-public class AB { public static void main(String[] a) throws Exception { String X=""; int n=a.length; LongSupplier[] s=new LongSupplier[n]; long[] t=new long[n],u=new long[n];
- for(int i=0;i<n;i++){ List<URL> l=new ArrayList<>(List.of(new File(X+"b-"+a[i]+"/").toURI().toURL(),new File(X+"sq/").toURI().toURL())); for(File f:new File(X+"lib").listFiles()) l.add(f.toURI().toURL()); var cl=new URLClassLoader(l.toArray(URL[]::new)); if(i==0) cl.loadClass("io.tidemark.store.os.HugePages").getMethod("moveHeap").invoke(null); s[i]=(LongSupplier)cl.loadClass("Seq").getConstructor().newInstance(); }
- int r=0,c=0; out: for(;;r++){ if(r==130&&System.getenv("PROF")!=null) one.profiler.AsyncProfiler.getInstance(X+"linux-x64/libasyncProfiler.so").execute("start,event=cpu,interval=200us,threads"); for(int j=0;j<n;j++){ int i=(j+r)%n; long v=s[i].getAsLong(); if(v<0) break out; if(r>=130){t[i]+=v>>>32;u[i]+=v&0xffffffffL;} } if(r>=130)c++; }
- if(System.getenv("PROF")!=null) one.profiler.AsyncProfiler.getInstance().execute("stop,collapsed,threads,file="+X+"seq.txt");
- for(int i=0;i<n;i++) System.out.printf("%s: step %.3f apply %.3f %s%n",a[i],t[i]/5e6/c,u[i]/5e6/c,s[i]); System.exit(0);} }
