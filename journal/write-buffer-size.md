@@ -12,7 +12,7 @@ No short run shows the larger part of that. Twenty files gather before the first
 
 ## The method
 
-A scratch program, which was not kept, made batches of the reference mix without record rows, and gave them to one engine on a simulated clock of 200,000 a second. To reach a steady state in minutes, **accounts and buffers were scaled down together.**
+The program `Aged`, in the commit "Try counters in place from the drain to the flush", made batches of the reference mix without record rows, and gave them to one engine on a simulated clock of 200,000 a second. To reach a steady state in minutes, **accounts and buffers were scaled down together.**
 Rows are those that compactions read, by RocksDB's log, for each transaction. Times are µs on busy cores of a 32-core virtual machine (AMD EPYC). Each row is one run, and the rows of a table ran in pairs side by side.
 
 ## Two million accounts, at a quarter of the size
@@ -43,6 +43,19 @@ These are 3,125,000 accounts with two counters each, and 10 million transactions
 Where the levels' sizes fall against the data is luck, and may explain the step from 4 to 3. No run had the real size.
 
 The larger first level is only for a rush. At a low rate, eight small files would rewrite a gigabyte every 80 s.
+
+## `LARGE` rows stay as they were
+
+The same was tried for 3.3 million rewrites of whole values, with 22,000 in each flush. These are µs of compaction for one rewrite, of which the reference mix has 0.02 in a transaction.
+
+| First level; levels apart | A million values of 200 B | Two million of 600 B, stored apart |
+| --- | --- | --- |
+| **8 MiB; 10, as before** | 8.7 | 2.4 |
+| 8 MiB; 4 | 5.9 | 2.6 |
+| 24 MiB; 4 | 3.8 | 4.7 |
+| 64 MiB; 4 | 2.7 | 4.2 |
+
+No setting suits both, and the mix would gain 0.1 µs at most. A first level that follows the size of the flushes' files would suit both, and would matter to a store of short values.
 
 ## The price
 
