@@ -5,6 +5,7 @@ import io.tidemark.replica.answer.CertifiedCaller;
 import io.tidemark.replica.answer.Deadlines;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The caller, threads and clock around one {@link Feed}: a real node's, or the simulator's. */
@@ -28,10 +29,12 @@ public interface FeedHost extends Deadlines {
    * The same, for a read of this node's log by a feed that shows only a part of it. Such feeds
    * share what they decode only while they are close together, so the rearmost should go first.
    *
+   * @param rank the feed's place, or -1 while what follows is decoded already. Such a read is
+   *     cheap, and should come before another pushes that out
    * @param onWait may be handed a future that is not done while the work waits in a moving queue
    */
   default <T> CompletableFuture<T> catchUp(
-      long afterSeqno, Consumer<CompletableFuture<?>> onWait, Supplier<T> work) {
+      LongSupplier rank, Consumer<CompletableFuture<?>> onWait, Supplier<T> work) {
     return run(Lane.LOG, work);
   }
 

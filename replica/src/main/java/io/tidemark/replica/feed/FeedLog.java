@@ -123,7 +123,10 @@ final class FeedLog {
     return orElse(
         isExport()
             ? host.run(Lane.LOG, replay)
-            : host.catchUp(after.passedSeqno(), onLongWait, replay),
+            : host.catchUp(
+                () -> tail.hasReplayed(after, selection) ? -1 : after.passedSeqno(),
+                onLongWait,
+                replay),
         archived);
   }
 

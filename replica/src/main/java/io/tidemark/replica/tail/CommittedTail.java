@@ -109,6 +109,11 @@ public final class CommittedTail {
             seqno -> DecodedSpan.read(log, seqno, status, wanted, owners()));
   }
 
+  /** Whether a {@link #replay} that is no export would need no read of the log just now. */
+  public boolean hasReplayed(FeedPosition position, Selection wanted) {
+    return replayed.has(position.passedSeqno(), wanted);
+  }
+
   /** The next span of any log, such as the archive's, or none if it has nothing committed there. */
   public List<DecodedSpan> readFrom(
       LogReader source, FeedPosition position, Selection wanted, ReplicaStatus status) {

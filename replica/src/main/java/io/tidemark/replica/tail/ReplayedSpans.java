@@ -55,6 +55,10 @@ final class ReplayedSpans {
     return chain;
   }
 
+  boolean has(long seqno, Selection wanted) {
+    return next(seqno, wanted) != null;
+  }
+
   /** Lets go of the spans, unless somebody has asked for any since the last call. */
   synchronized void clearIfUnused() {
     if (!isUsed) {

@@ -4,6 +4,7 @@ import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.server.thread.Workers;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A fair queue before a fixed pool of threads. Identities take turns, one item each, and none gets
  * more threads than are still free, so one identity's slow work never sits in front of another's.
- * Where items have ranks, every other turn goes to the lowest.
+ * Where items have ranks, every other turn goes to the lowest, and one below zero needs no turn.
  */
 public final class FairPool implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FairPool.class);
@@ -22,7 +23,8 @@ public final class FairPool implements AutoCloseable {
    */
   static final int ALWAYS_QUEUED = 64;
 
-  private static final long UNRANKED = Long.MAX_VALUE;
+  /** So many items in a row may go without a turn. */
+  private static final int MOST_OUT_OF_TURN = 256;
 
   private final FairQueue<Lane, Waiting> queue = new FairQueue<>();
   private final ThreadLimit threads;
@@ -31,6 +33,8 @@ public final class FairPool implements AutoCloseable {
   private int running;
   private long begun;
   private boolean hasRanks;
+  private boolean isLowestsTurn;
+  private int outOfTurn;
 
   /** Whether a thread is on its way to the queue. It wakes the next if it leaves anything there. */
   private boolean waking;
@@ -102,13 +106,13 @@ public final class FairPool implements AutoCloseable {
 
     /** Queues the item, unless this lane is already too far behind. */
     public boolean offer(Runnable item, long nowNanos) {
-      return offer(item, nowNanos, UNRANKED);
+      return offer(item, nowNanos, null);
     }
 
-    /** The same, for an item with a rank. */
-    public boolean offer(Runnable item, long nowNanos, long rank) {
+    /** The same, for an item with a rank, which may change. It is asked under the pool's lock. */
+    public boolean offer(Runnable item, long nowNanos, @Nullable LongSupplier rank) {
       synchronized (FairPool.this) {
-        hasRanks |= rank != UNRANKED;
+        hasRanks |= rank != null;
         Waiting oldest = queue.peek(this);
         if (oldest != null
             && queued >= ALWAYS_QUEUED
@@ -123,7 +127,12 @@ public final class FairPool implements AutoCloseable {
     }
   }
 
-  private record Waiting(Lane lane, Runnable item, long sinceNanos, long rank) {}
+  private record Waiting(
+      Lane lane, Runnable item, long sinceNanos, @Nullable LongSupplier ranking) {
+    long rank() {
+      return ranking == null ? Long.MAX_VALUE : ranking.getAsLong();
+    }
+  }
 
   private void serve() {
     for (Waiting next = next(null); next != null; next = next(next)) {
@@ -143,7 +152,7 @@ public final class FairPool implements AutoCloseable {
       done.lane.running--;
       running--;
     }
-    Waiting next = workers.isClosed() ? null : poll();
+    Waiting next = workers.isClosed() ? null : hasRanks ? pollRanked() : queue.poll(this::mayRun);
     if (next != null) {
       next.lane.queued--;
       next.lane.running++;
@@ -153,10 +162,23 @@ public final class FairPool implements AutoCloseable {
     return next;
   }
 
-  private @Nullable Waiting poll() {
-    Waiting lowest =
-        hasRanks && begun % 2 == 0 ? queue.pollEarliest(Waiting::rank, this::mayRun) : null;
-    return lowest != null ? lowest : queue.poll(this::mayRun);
+  private @Nullable Waiting pollRanked() {
+    Waiting next =
+        outOfTurn < MOST_OUT_OF_TURN
+            ? queue.pollEarliest(
+                Waiting::sinceNanos, (lane, first) -> mayRun(lane, first) && first.rank() < 0)
+            : null;
+    if (next != null) {
+      outOfTurn++;
+      return next;
+    }
+    next = isLowestsTurn ? queue.pollEarliest(Waiting::rank, this::mayRun) : null;
+    next = next != null ? next : queue.poll(this::mayRun);
+    if (next != null) {
+      outOfTurn = 0;
+      isLowestsTurn = !isLowestsTurn;
+    }
+    return next;
   }
 
   private void wakeIfNeeded() {

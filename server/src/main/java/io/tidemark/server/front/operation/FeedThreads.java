@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,9 +50,9 @@ record FeedThreads(
 
   @Override
   public <T> CompletableFuture<T> catchUp(
-      long afterSeqno, Consumer<CompletableFuture<?>> onWait, Supplier<T> work) {
+      LongSupplier rank, Consumer<CompletableFuture<?>> onWait, Supplier<T> work) {
     return Tasks.runRanked(
-        caller.account().lateFeeds(), afterSeqno, CommittedTail.HEARTBEAT, onWait, work);
+        caller.account().lateFeeds(), rank, CommittedTail.HEARTBEAT, onWait, work);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Futures on the fair pools. */
@@ -87,7 +88,7 @@ final class Tasks {
    */
   static <T> CompletableFuture<T> runRanked(
       FairPool.Lane lane,
-      long rank,
+      LongSupplier rank,
       Duration patience,
       Consumer<CompletableFuture<?>> onWait,
       Supplier<T> task) {

@@ -1,5 +1,6 @@
 package io.tidemark.server.front.admission;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -55,7 +56,7 @@ class FairPoolTest {
   }
 
   @Test
-  void everyOtherTurnGoesToTheLowestRank() throws Exception {
+  void everyOtherTurnGoesToTheLowestRankAndOneBelowZeroNeedsNone() throws Exception {
     start(1);
     var taken = new CountDownLatch(1);
     pool.newLane()
@@ -67,15 +68,38 @@ class FairPoolTest {
             0);
     taken.await();
     var served = new LinkedBlockingQueue<Long>();
-    for (long rank : List.of(60L, 50L, 40L, 30L, 20L, 10L)) {
-      pool.newLane().offer(() -> served.add(rank), 0, rank);
+    for (long rank : List.of(60L, 50L, 40L, -1L, 30L, 20L, -2L, 10L)) {
+      pool.newLane().offer(() -> served.add(rank), 0, () -> rank);
     }
 
     release.countDown();
 
-    for (long rank : List.of(60L, 10L, 50L, 20L, 40L, 30L)) {
+    for (long rank : List.of(-1L, -2L, 60L, 10L, 50L, 20L, 40L, 30L)) {
       assertThat(served.take()).isEqualTo(rank);
     }
+  }
+
+  @Test
+  void itemsThatNeedNoTurnStarveNobody() throws Exception {
+    start(1);
+    var greedy = pool.newLane();
+    var served = new CountDownLatch(1);
+    var other = pool.newLane();
+    greedy.offer(
+        new Runnable() {
+          @Override
+          public void run() {
+            block();
+            greedy.offer(this, 0, () -> -1);
+          }
+        },
+        0,
+        () -> -1);
+    other.offer(served::countDown, 0, () -> 7);
+
+    release.countDown();
+
+    assertThat(served.await(20, SECONDS)).isTrue();
   }
 
   @Test
