@@ -65,3 +65,5 @@ That is 1.16 times on the busiest follower. In all three runs `feed` took 1.7 to
 The number of pages, and not of events. Each page costs a wake-up and a write on the node, and the same in the client. So rounds slow from 20 to 40 ms as they wake more feeds. 50 ms would leave too little of the 100 for a bank that is 32 ms from the leader.
 
 Half of the `feed` threads' time is now the events' JSON. The archive's writer unpacks each entry, only to test its checksum and read its date.
+
+Sharing the last spans did not suffice for [feeds that have fallen behind](late-feeds.md).

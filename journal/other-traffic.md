@@ -1,0 +1,86 @@
+# What other traffic costs
+
+**Decided:** an application in a jar and `bulk` get no work of their own, since their time is that of the common path. `kv` needs a stored format that writes a large value once, which is not built yet.
+**Still holds:** yes.
+**Superseded by:** nothing.
+
+Unless it says otherwise, a figure is from one node and its driver on four cores of a busy machine, sampled with async-profiler. Shares from such runs are good, and their microseconds are about twice too high.
+[Feeds](late-feeds.md) and [lossy links](lossy-links.md) have pages of their own.
+
+## An application in a jar, and `bulk`
+
+The guess was that guards, brakes and JSON would show. They do not. The example's procedures are 23% of the executors' time, its rows' JSON 4%, and no brake or guard reached 1%.
+The rest was counters, request IDs and the proposer, as for the ledger. `bulk` has the same profile, with its executors full.
+
+## The archive
+
+| `bench kv --full` at 6,000 a second | 0.4.0 | Now |
+| --- | --- | --- |
+| The `archive` threads, µs a call | 30.4 | 33.7 |
+| Their share of the node | 11.2% | 11.1% |
+
+**It has not become slower,** and the code that moves its bytes is as it was. The writer takes about 15 ns for each byte of the log, of which copies of the state are two fifths.
+
+| Part of the writer's time | Share |
+| --- | --- |
+| Writing both copies to the folder | 21% |
+| Reading the log, which is mostly unpacking entries to check and date them | 16% |
+| Reading the first copy back, and decrypting it | 12% |
+| SHA-256, for signatures and the names of pieces | 11% |
+| Encrypting | 7% |
+| Reading the twin back | 7% |
+| Checking the state's files | 6% |
+
+So **the twins cost about a sixth** of the writer's time, or 0.6 µs for a payment. A node that only checks chunks took 0.7 µs on the rig. The archive's threads now count as background work.
+
+`DamagedRecordIT` twice timed out waiting for a copy of the state. This cause is from reading, and was not reproduced. The log toward the next copy is counted from when the last was *published*.
+On a slow machine the first copy can begin early among the test's 280 writes, and end after the last. The test must then write 256 MiB more, one write at each poll.
+
+## `bench kv`: the disk ends it
+
+Seven nodes share one disk, on a quiet 32-core machine. These are single runs in turn, offered 36,000 a second on 400,000 accounts.
+
+| | Committed a second | The disk's use; MB a second read and written | A follower, µs |
+| --- | --- | --- | --- |
+| As it is | 13,700, far behind, and at times with no leader | 95%; 600 and 640 | 350, in that overload |
+| Large values left out of the history, which gives wrong answers | 39,100, catching up | 94%; 620 and 940 | 91 |
+
+Earlier runs that were offered less held about 20,000. With each value on the disk once less, the same disk carries nearly twice that.
+
+| For one call, on each node | Written, KB | Read back, KB |
+| --- | --- | --- |
+| The log, packed | 2.0 | |
+| The file of values | About 2.4 | The same |
+| The history, when the value is replaced | 2.7 | The same |
+
+**The disk read as much as it wrote,** and the two together never passed 1.6 GB a second. Each new file is [read back](checked-files.md).
+
+| Option | Gain, by that table | Verdict |
+| --- | --- | --- |
+| Zstandard for history and values, in place of LZ4 | 1.25 times. The benchmark's text has 64 letters | Not built. It costs over 10 µs a call on every node, and slows cold reads |
+| No reading back | 1.7 times | No. It is what finds a disk that stores wrongly |
+| RocksDB's snapshots as the history of large values | 1.8 times | No. A restart would lose that history |
+| **Write each version once, under its key and sequence number,** and let the history point to it | 1.8 times, which the knock-out bears out | The next step. It is a new format for reads, scans, digests, backups and reclaiming |
+| Leave values in the log as well | 3 to 6 times | It ties the log's retention to the state's, and the processors would end it first: 91 µs on seven nodes allows about 43,000 |
+
+On machines with a disk each, the limit is elsewhere: the leader's `core` took 23 µs a call, and its reruns 19.
+
+## `--vary` and `contended`
+
+Two seeds were run on the rig, and both were limited first by [lost packets](lossy-links.md). After that they are limited by the follower's cores during a pulse: 54,000 a second in pulses of 1.84, at 55 µs, need 4.5 of its 5.
+No one part stands out. For seed 165803947 the follower's µs were executors 15, the client port 10, `core` 9, flushes 8, the drain 4 and readers 1.5.
+
+| Change | Samples before and after, in one pair at 9,000 a second with many revisions and statements | µs a write |
+| --- | --- | --- |
+| The cache of large values remembers absent keys | Look-ups in RocksDB: 174 to 88. They had been a fifth of a row of reruns | 0.9 |
+| An open record file merges its new owners in, where each statement had sorted all again | 82 to 17 | 0.6 |
+
+Neither was timed by itself on whole nodes.
+
+Leads that are left, each worth 1 to 3% of such a follower:
+
+- A large value is copied four times on its way into RocksDB's write buffer.
+- The table writer's checksum is plain Java that reads byte by byte, and takes as long as a failed try of LZ4.
+- A rerun scans and fingerprints its arguments again, which is 7% of the row.
+- Packing proposals is 13% of a far follower's executors.
+- The leader keeps no record of what a follower's run has read, so it fetches a loser's quiet keys cold.
