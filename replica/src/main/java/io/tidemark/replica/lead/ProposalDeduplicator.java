@@ -36,7 +36,6 @@ final class ProposalDeduplicator {
   private final long boot;
   private final NavigableMap<Long, Answers> remembered = new TreeMap<>();
   private final Queue<Answers> withNews = new ArrayDeque<>();
-  private final AwaitedIds awaited = new AwaitedIds();
   private LargeAnswers large = new LargeAnswers();
   private long oldest;
   private boolean heard;
@@ -52,6 +51,10 @@ final class ProposalDeduplicator {
   private boolean closed;
   private long serial;
   private long toldCredit;
+  private long toldSeqno;
+
+  /** The highest ID that this proposer was given, and so wants to hear the watermark pass. */
+  private long awaitedSeqno;
 
   ProposalDeduplicator(String node, long term, long boot) {
     this.node = node;
@@ -95,13 +98,13 @@ final class ProposalDeduplicator {
 
   /**
    * The next message, if one is due. Packets limit a leader, so answers that nobody waits for go
-   * with the next watermark that settles one of the proposer's writes.
+   * with the next watermark.
    */
   @Nullable Sequenced news(
       long credit, int busyPercent, long spacingNanos, long committedSeqno, long nowNanos) {
     forgetIfGone(nowNanos);
     newsSinceNanos = withNews.isEmpty() ? Long.MAX_VALUE : Math.min(newsSinceNanos, nowNanos);
-    boolean committedMore = awaited.isNews(committedSeqno);
+    boolean committedMore = toldSeqno < awaitedSeqno && toldSeqno < committedSeqno;
     boolean heldLong = newsSinceNanos <= nowNanos - LONGEST_HOLD_NANOS;
     if (closed) {
       large.stopWaiting();
@@ -120,7 +123,7 @@ final class ProposalDeduplicator {
     asked = !withNews.isEmpty();
     newsSinceNanos = Long.MAX_VALUE;
     toldCredit = credit;
-    awaited.onTold(committedSeqno);
+    toldSeqno = committedSeqno;
     return new Sequenced(
         term, boot, serial, credit, busyPercent, spacingNanos, committedSeqno, answers);
   }
@@ -193,7 +196,7 @@ final class ProposalDeduplicator {
     }
 
     void await(long seqno) {
-      awaited.add(seqno);
+      awaitedSeqno = Math.max(awaitedSeqno, seqno);
     }
 
     private void hasNews() {

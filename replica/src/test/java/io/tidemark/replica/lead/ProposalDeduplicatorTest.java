@@ -13,7 +13,6 @@ import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A proposal is taken once, however late its copies come, and large answers are paced. */
@@ -53,28 +52,6 @@ class ProposalDeduplicatorTest {
   private void confirm() {
     Proposal confirmation = Proposal.confirmation(1, 7, 1, lastLargeSerial);
     deduplicator.admit(ProposalCodec.decode(ProposalCodec.encode(confirmation)));
-  }
-
-  /** Moves the watermark by one at a time, and returns where it stood for each message. */
-  private List<Long> watermarksTold(long from, long through) {
-    return LongStream.rangeClosed(from, through)
-        .filter(committed -> deduplicator.news(0, 0, 0, committed, 0) != null)
-        .boxed()
-        .toList();
-  }
-
-  @Test
-  void aProposerIsToldOnlyTheWatermarksThatSettleItsWrites() {
-    ProposalDeduplicator.Answers first = deduplicator.admit(proposal(1, 1));
-    first.pass(0, 3);
-    first.pass(1, 4);
-    deduplicator.admit(proposal(2, 1)).pass(0, 9);
-    assertThat(watermarksTold(0, 5)).containsExactly(3L, 4L);
-
-    ProposalDeduplicator.Answers duplicates = deduplicator.admit(proposal(3, 1));
-    duplicates.await(2);
-    duplicates.await(7);
-    assertThat(watermarksTold(5, 12)).containsExactly(7L, 9L);
   }
 
   @Test
