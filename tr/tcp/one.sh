@@ -1,2 +1,0 @@
-./line $1 $2 & l=$!; sleep 0.5; ip link set lo up; ip addr add 10.9.0.1/24 dev t0; ip link set t0 mtu $3 txqueuelen 10000 up
-timeout 58 java --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx512m -Xms512m -XX:+UseZGC -D$4=true -cp "$4:out:lib/*" io.tidemark.server.peer.Go $1 "$1ms,$2%,$3" $4 2>&1 | tail -1; nstat -az | grep -E "TCPTimeouts|TCPLossProbes " | tr -s " \n" " "; echo; kill $l
