@@ -10,7 +10,7 @@ On [the rig](rig.md), release 0.4.0's excess at 90,000 a second was about 8 ms a
 ## Method
 
 A throw-away patch stamped every fourth write at 14 points in the driver and the nodes, on the machine's one clock, and read every thread's `schedstat` each 40 ms.
-It also switched all processes between variants every 1.2 to 3 s, so that they share a warm-up. A variant thus has 3 to 7 s of one run. No run had a violation.
+It also switched all processes between variants every 1.2 to 3 s, so that they share a warm-up. A variant thus has 3 to 7 s of one run. No run had a violation. The tools are in *Keep the tools that traced the commit path*, which was reverted.
 
 There were two 32-core AMD EPYC virtual machines. The *quiet* one ran 0.4.0's write path on the rig as it was. The *busy* one ran `e83aaeb7` on the mended rig, and its host withheld up to 5% of the time.
 **On the busy one, like variants differ by a third,** so only a stage that moves against its neighbours says anything there.
