@@ -267,11 +267,11 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   }
 
   /**
-   * Whether this version's leader is likely to have the counter, so that an add need not read it.
+   * Leaves the places of the counters that this version's leader is likely to have, so that an add
+   * need not read them. The others become {@link CounterPlace#NONE}.
    */
-  public boolean leaderKeeps(StoredKey counter) {
-    long place = CounterPlace.of(counter.bytes(), 0, counter.bytes().length);
-    return window.counterTags().suggest(place, version.term());
+  public void retainLeaders(long[] places) {
+    window.counterTags().retainSuggested(places, version.term());
   }
 
   /** No row that {@link SettingsCache#covers} was written above this sequence number. */

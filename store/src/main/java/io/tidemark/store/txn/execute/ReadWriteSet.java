@@ -21,6 +21,7 @@ import io.tidemark.store.window.SettingsCache;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.WindowView;
+import io.tidemark.store.window.counter.CounterPlace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -410,11 +411,20 @@ final class ReadWriteSet implements StoredReader {
    * the leader is likely to have.
    */
   void fetchWhatLeaderLacks() {
-    int kept = 0;
-    for (int i = 0; i < deferred.size(); i++) {
+    long[] places = new long[deferred.size()];
+    for (int i = 0; i < places.length; i++) {
       KeyAccess access = deferred.get(i);
-      if (!access.hasAdd() || access.isSet || !snapshot.leaderKeeps(access.key)) {
-        deferred.set(kept++, access);
+      byte[] key = access.key.bytes();
+      places[i] =
+          access.hasAdd() && !access.isSet
+              ? CounterPlace.of(key, 0, key.length)
+              : CounterPlace.NONE;
+    }
+    snapshot.retainLeaders(places);
+    int kept = 0;
+    for (int i = 0; i < places.length; i++) {
+      if (places[i] == CounterPlace.NONE) {
+        deferred.set(kept++, deferred.get(i));
       }
     }
     deferred.subList(kept, deferred.size()).clear();

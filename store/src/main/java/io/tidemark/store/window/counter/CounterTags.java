@@ -1,5 +1,6 @@
 package io.tidemark.store.window.counter;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +36,22 @@ public final class CounterTags {
     this.writesPerChunk = Math.ceilDiv(Math.min(slots, 1 << CounterPlace.CHUNK_BITS), 4);
   }
 
-  /** Whether the leader of this term is likely to have the counter in its slot. */
-  public boolean suggest(long place, long term) {
+  /**
+   * Any thread: leaves the places whose counters this term's leader is likely to have, and makes
+   * the others {@link CounterPlace#NONE}. No branch depends on a tag, so the waits for them
+   * overlap.
+   */
+  public void retainSuggested(long[] places, long term) {
     short[] known = tags;
-    return known != null
-        && place != CounterPlace.NONE
-        && known[CounterPlace.slot(place, slots)] == CounterPlace.tag(place, term);
+    if (known == null) {
+      Arrays.fill(places, CounterPlace.NONE);
+      return;
+    }
+    for (int i = 0; i < places.length; i++) {
+      int differences =
+          known[CounterPlace.slot(places[i], slots)] ^ CounterPlace.tag(places[i], term);
+      places[i] &= ((differences & 0xFFFF) - 1) >> 31; // All bits if there is none.
+    }
   }
 
   /** Counts a counter's write, and returns whether its slot is open. */
