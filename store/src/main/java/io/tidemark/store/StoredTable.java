@@ -136,7 +136,9 @@ public final class StoredTable {
       throw TidemarkException.badRequest(
           "an owner may not hold the byte 0xFF, as " + owner + " does");
     }
-    return new StoredKey(space.key(RecordKey.of(owner, Stamp.UNSEQUENCED, number)));
+    byte[] key = space.key(owner, Stamp.BYTES);
+    Stamp.put(key, key.length - Stamp.BYTES, Stamp.UNSEQUENCED, number);
+    return new StoredKey(key);
   }
 
   public Span span(KeyRange range) {

@@ -65,7 +65,12 @@ public final class Space {
 
   /** The stored form of a user's key. */
   public byte[] key(Bytes userKey) {
-    byte[] key = Arrays.copyOf(prefix, prefix.length + userKey.length());
+    return key(userKey, 0);
+  }
+
+  /** The same, with room for so many more bytes at its end. */
+  public byte[] key(Bytes userKey, int room) {
+    byte[] key = Arrays.copyOf(prefix, prefix.length + userKey.length() + room);
     System.arraycopy(userKey.array(), 0, key, prefix.length, userKey.length());
     return key;
   }
