@@ -2,12 +2,6 @@ package io.tidemark.api;
 
 /** The one rule for names of tables, procedures, identities, nodes and regions. */
 public final class Names {
-  private static final int ASCII = 128;
-  private static final byte PLAIN = 0;
-  private static final byte NOT_FIRST = 1;
-  private static final byte FORBIDDEN = 2;
-  private static final byte[] KINDS = kinds();
-
   private Names() {}
 
   /** Whether the name has 1 to 64 ASCII letters, digits, dots, dashes and underscores. */
@@ -20,15 +14,14 @@ public final class Names {
     if (to <= from || to - from > Limits.NAME_CHARS) {
       return false;
     }
-    // Letters and digits alternate at random, so a branch on each would be guessed wrong.
-    int kinds = 0;
-    int bits = 0;
     for (int i = from; i < to; i++) {
       char c = text.charAt(i);
-      kinds |= KINDS[c & (ASCII - 1)];
-      bits |= c;
+      boolean plain = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9');
+      if (!plain && (i == from || (c != '.' && c != '-' && c != '_'))) {
+        return false;
+      }
     }
-    return bits < ASCII && (kinds & FORBIDDEN) == 0 && KINDS[text.charAt(from)] == PLAIN;
+    return true;
   }
 
   /** Returns the name, or refuses it with a message that says what kind of name it is. */
@@ -39,14 +32,5 @@ public final class Names {
               .formatted(kind, Bytes.utf8(name), Limits.NAME_CHARS));
     }
     return name;
-  }
-
-  private static byte[] kinds() {
-    byte[] kinds = new byte[ASCII];
-    for (int c = 0; c < ASCII; c++) {
-      kinds[c] =
-          Character.isLetterOrDigit(c) ? PLAIN : ".-_".indexOf(c) < 0 ? FORBIDDEN : NOT_FIRST;
-    }
-    return kinds;
   }
 }

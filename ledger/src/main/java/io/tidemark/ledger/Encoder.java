@@ -68,11 +68,12 @@ final class Encoder {
     return Bytes.wrap(value);
   }
 
-  @SuppressWarnings("deprecation") // It takes each character's low byte, which suits ASCII.
   private Encoder nameFrom(String text, int from) {
     put(text.length() - from);
-    int at = take(text.length() - from);
-    text.getBytes(from, text.length(), bytes, at);
+    int shift = take(text.length() - from) - from;
+    for (int i = from; i < text.length(); i++) {
+      bytes[shift + i] = (byte) text.charAt(i);
+    }
     return this;
   }
 

@@ -15,7 +15,7 @@ public final class Keys {
 
   /** The prefix of all that a bank owns, and its key in the index of holds by payee. */
   public static Bytes bank(String bank) {
-    return join(Names.require("the", bank), '/', "");
+    return Bytes.utf8(Names.require("the", bank) + '/');
   }
 
   /**
@@ -23,12 +23,12 @@ public final class Keys {
    * checks the currency by finding the key, without reading the account.
    */
   public static Bytes balance(String account, String currency) {
-    return join(account, ',', currency);
+    return Bytes.utf8(account + ',' + currency);
   }
 
   /** The key of a bank's net position, and of what it was funded with. */
   public static Bytes position(String bank, String currency) {
-    return join(bank, '/', currency);
+    return Bytes.utf8(bank + '/' + currency);
   }
 
   /** The prefix of the payments from one bank to another. They follow in commit order. */
@@ -80,23 +80,5 @@ public final class Keys {
       }
     }
     return null;
-  }
-
-  /** A payment makes five such keys, so it makes no string of them first. */
-  private static Bytes join(String first, char separator, String second) {
-    byte[] key = new byte[first.length() + 1 + second.length()];
-    key[first.length()] = (byte) separator;
-    int bits = copy(first, key, 0) | copy(second, key, first.length() + 1);
-    return bits < 0x80 ? Bytes.wrap(key) : Bytes.utf8(first + separator + second);
-  }
-
-  /** Copies each character's low byte, and returns all the bits that the characters have. */
-  private static int copy(String text, byte[] target, int at) {
-    int bits = 0;
-    for (int i = 0; i < text.length(); i++) {
-      bits |= text.charAt(i);
-      target[at + i] = (byte) text.charAt(i);
-    }
-    return bits;
   }
 }

@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,8 +100,9 @@ final class Settlement {
     Cycles.requireNotJustClosed(tx);
     sums.forEach((account, sum) -> requireMayTakePart(tx, account, sum));
     // Credits go first, so that a lack of funds does not hide a payee that does not exist.
-    addAll(tx, sums, netting.currency(), funds, false);
-    addAll(tx, sums, netting.currency(), funds, true);
+    sums.entrySet().stream()
+        .sorted(Comparator.comparing(sum -> sum.getValue() < 0))
+        .forEach(sum -> funds.add(tx, sum.getKey(), netting.currency(), sum.getValue()));
     String sender = tx.caller().name();
     Map<String, List<Netting.Leg>> shares = new LinkedHashMap<>();
     shares.put(sender, new ArrayList<>());
@@ -160,15 +162,6 @@ final class Settlement {
   /** The bound for a debit of the account. */
   static Bound covered(Transaction tx, String account) {
     return Access.seesShortfall(tx, account) ? COVERED : COVERED_IN_SECRET;
-  }
-
-  private static void addAll(
-      Transaction tx, Map<String, Long> sums, String currency, Funds funds, boolean debits) {
-    for (Map.Entry<String, Long> sum : sums.entrySet()) {
-      if ((sum.getValue() < 0) == debits) {
-        funds.add(tx, sum.getKey(), currency, sum.getValue());
-      }
-    }
   }
 
   private static Bound atLeast(long available) {

@@ -136,9 +136,7 @@ public final class StoredTable {
       throw TidemarkException.badRequest(
           "an owner may not hold the byte 0xFF, as " + owner + " does");
     }
-    byte[] key = space.key(owner, Stamp.BYTES);
-    Stamp.put(key, key.length - Stamp.BYTES, Stamp.UNSEQUENCED, number);
-    return new StoredKey(key);
+    return new StoredKey(space.key(RecordKey.of(owner, Stamp.UNSEQUENCED, number)));
   }
 
   public Span span(KeyRange range) {

@@ -88,12 +88,15 @@ public final class ByteWriter {
   }
 
   /** The length and the bytes of a valid name, which is ASCII. */
-  @SuppressWarnings("deprecation") // It takes each character's low byte, which suits ASCII.
   public ByteWriter putName(String name) {
     int length = name.length();
     putNumber(length).reserve(length);
-    name.getBytes(0, length, array, size);
-    size += length;
+    byte[] bytes = array;
+    int at = size;
+    for (int i = 0; i < length; i++) {
+      bytes[at + i] = (byte) name.charAt(i);
+    }
+    size = at + length;
     return this;
   }
 

@@ -65,12 +65,7 @@ public final class Space {
 
   /** The stored form of a user's key. */
   public byte[] key(Bytes userKey) {
-    return key(userKey, 0);
-  }
-
-  /** The same, with room for so many more bytes at its end. */
-  public byte[] key(Bytes userKey, int room) {
-    byte[] key = Arrays.copyOf(prefix, prefix.length + userKey.length() + room);
+    byte[] key = Arrays.copyOf(prefix, prefix.length + userKey.length());
     System.arraycopy(userKey.array(), 0, key, prefix.length, userKey.length());
     return key;
   }
