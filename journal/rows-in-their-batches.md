@@ -65,6 +65,41 @@ Prefetching the rows' values gained nothing in either thread. The tree takes 0.8
 
 A busy node could leave the tree to a majority of others, and skip ahead to what they have stored. That would save all of it. It was not built: the busiest node is the one that banks ask for receipts, and it could then give none.
 
+## On whole nodes
+
+`bench rig --rate 120000 --seconds 15`, on a quiet 32-core virtual AMD EPYC, three times in turn. The second build had only this page's changes, without those under "The rest of a run". No answer was wrong.
+
+| µs a transaction | Before | After |
+| --- | --- | --- |
+| The follower | 27.9; 26.1; 26.7 | 23.6; 24.9; 30.0 |
+| Its executors | 6.27; 6.31; 6.31 | 5.37; 5.69; 7.22 |
+| Its indexer | 1.49; 1.36; 1.40 | 0.97; 0.98; 1.13 |
+| Its chore for applications | 0.20; 0.19; 0.20 | Under 0.06 |
+| Its tree | 0.93; 0.95; 0.95 | 0.88; 0.91; 0.98 |
+| Its `core` with its relief | 3.66; 3.51; 3.63 | 3.32; 3.50; 4.18 |
+| The same on the leader | 6.55; 6.64; 6.64 | 6.54; 6.52; 8.55 |
+| Excess p99, ms | 31; 31; 32 | 29; 32; 138 |
+| Peak resident memory, MB | 5,812; 5,847; 5,844 | 5,842; 5,872; 5,895 |
+
+In the last run the host kept the machine's processors waiting for 11 s, against under 0.8 s in the others, and threads that had not changed were a fifth dearer too.
+So the follower gains about 1.5 µs, where the knock-outs had promised 7. **The leader's step gained nothing that shows,** where they had promised 0.6. The list pays in the indexer, and hardly in the window.
+
+## The rest of a run
+
+A follower's executors take about 20 µs for each of its own writes, twice what `ExecutorBench` shows. In a profile of one node at 30,000 a second, the run itself took 12.5 µs, where the bench took 10 to 11 on the same busy machine.
+Another 4.2 went on sharing out batches, the proposer's lock and waking threads. That node was its own leader, so it encrypted and sent nothing. Within the run no method has over 5%.
+
+For these figures each build had its own class loader in one process, and they took turns every 100 runs. Two copies of one build differed by about 1%.
+
+| Change | A run, µs | |
+| --- | --- | --- |
+| A knock-out of all [checks of the stack](stack-room.md) | 9.59 to 9.15 | |
+| No such checks for the program's own procedures on an executor, and tables found without a shared map | 11.09 to 10.49 | Kept. Jars keep the checks |
+| The counters' tags are loaded with no branch between them | 9.88 to 9.70 | Kept |
+| Keys and names made without strings, and checked by a table ("Make the ledger's keys and names without strings") | 10.49 to 10.41, and 9.70 to 9.56 | Dropped |
+
+These were not timed on whole nodes. By arithmetic the two that were kept are 0.25 µs of a follower.
+
 ## What lost
 
 | The drain | µs |

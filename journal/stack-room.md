@@ -16,4 +16,6 @@ The last works because HotSpot must be able to turn any compiled frame back into
 
 The 64 KiB are an estimate with a wide margin: a read is some forty frames deep, and the first one also loads classes. RocksDB's native code runs in the further 80 KiB that the JVM always keeps. The embedded store asks for 96 KiB, since it runs transactions of its own and of other callers, whose operations ask again.
 
+The program's own procedures no longer ask when a node's executor proposes them, as they have no deep recursion. That is [5% of a run](rows-in-their-batches.md#the-rest-of-a-run).
+
 No specification promises this behaviour. `StackOverflowTest` is there to fail on a JVM that drops it.
