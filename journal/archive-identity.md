@@ -84,3 +84,17 @@ Heads stay until the retention deletes their chunks.
 - If all nodes are lost, and the archive loses chunks and heads from after the folder's last `sync` or `status`, it looks like that of a cluster which stopped earlier. Clients' heads then get `LOST`.
 - An unreadable last chunk that 0.2.0 wrote, or whose head and announcement are both gone too, still keeps a node waiting that has not read it. `archive move` leaves it behind.
 - The parent learns of a take-over from the archive or [from its successor](bugs/replaced-cluster-is-not-told.md). What it commits until then is not in its successor.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [archive.md](../docs/archive.md), "Whose it is":
+
+- An archive has an *identity*, which names the history that writes to it. Only a founding, an `archive move` and a restore make one: a restore with `--take-over`, or a rehearsal to which `init --archive` gave an empty place of its own. What came before a restore stays in the parent's place, where the `retention` deletes it only if that is the same place.
+- A copy of an archive has the same identity. So a node proves its place by storing a token there, which a majority of the voters must find with their own URL and key. It does so half a minute after its start and then hourly, and `status` names a node that fails. No row retires, and no `sync` succeeds, without a new proof.
+- A lone voter has nobody to ask. Its proof fails if the folder is on the file system of its data or of the machine's root, as a mount point is while nothing is mounted on it. For a trial, give `--own-disk` to `init` or `archive move`. That sets `own_disk = true`, and `status` and `sync` then only warn.
+
+From [archive.md](../docs/archive.md), "When it fails":
+
+- *Has a file that is named like a record of its identity, but was not made with its key:* Passes over it. `sync`, and a restore to the end or to a time, refuse and name it.

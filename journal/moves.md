@@ -25,3 +25,13 @@ One case stays in doubt: an emptied place is filled again from its mirror, which
 ## Whether `--lost` would drop commits
 
 The command could compare the old place's end with the cluster. An ID's status is not enough for that, as both sides of a fork may have issued the ID, and a cluster that waits for its archive answers no such question. The nodes already compare by hash, so the command asks only whether they have done so.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [archive.md](../docs/archive.md), "Move, add or replace it":
+
+- A move copies every object that the new place lacks or has damaged, and reads each copy back. A folder that cannot be listed fails the move. It then marks the old place as moved, and so any other that the folder, a node or an earlier move names. A restore to the end of the old place names the new one. Last it copies the rest, makes the new identity, and writes the URL into each `node.toml`. Once the old place is marked, a move can be run again even if every node is lost, and the new place then restores.
+- `--from` only reads a mirror of the present archive. If it fills an empty place from a mirror, it marks that mirror as moved until you next bring it up to date.
+- `--lost` marks the old place as moved if it can reach it. It refuses if it can read that place while no node can, or while a node has stopped, because the place may hold commits that the cluster lacks. A cluster that was taken over cannot move its archive at all. A rehearsal that moves gets a copy, and leaves its parent's archive as it is.

@@ -39,3 +39,11 @@ What was given up stays until the retention deletes the earlier part.
 
 `ArchiveChainsTest` draws chains of 25 backups, rehearsals, take-overs, recoveries, forks, pauses and moves, and lets replaced clusters wake. After each step it restores to the end, and to every commit within the retention by its ID and by its time. `-Dchains=N` sets the number of seeds.
 Its first runs found two mistakes in its own model and none in the product. One was that a rehearsal can always take over. That is refused once a recovery of its parent has passed its number.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [archive.md](../docs/archive.md), "Whose it is":
+
+- After `recover` or `failover`, the cluster goes on archiving by itself, in a new folder of the archive. It first makes a new copy of the state there, and `archive sync` waits for that. A restore to the end or to a time follows the history that was kept, whatever a node that was given up still writes.

@@ -55,3 +55,11 @@ The first statement after a start took 618 ms. A bank's costs more than an accou
 ## What is left
 
 The closing balance is still counted back from the present, so a statement looks into every later file of the index, one after another. By reasoning that is about 130 files for a month at 40,000 a second, and ten small reads in each. A bucket's round trips would make that half a minute, in pages of a second. Balances that are stored with each file would end that.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [archive.md](../docs/archive.md), "Periods":
+
+- The [record's index](../docs/storage.md#the-records-index) retires to the archive with its rows. So an account's statement fetches only its own transactions, and a bank's about a thousand around each of its own. It also looks into each later file of the index, of which there are about five for a day at 40,000 transactions a second. Rows that 0.2.0 retired have no index. For those, and for a scan, the node reads all the log on the way, in pages that may be empty.

@@ -31,3 +31,11 @@ Only the chosen one was built.
 
 The archive's size, its uploads, the reading back and the listings all double. A deletion takes three requests. The effect on speed was not measured.
 An archive of an earlier release is unprotected until the writer has been through it, which takes 17 hours for a terabyte.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [archive.md](../docs/archive.md), "How it is written":
+
+- A node reads both copies before anything counts as archived or retires, and replaces a bad one from the other. So do `archive sync`, `archive check` and the writer's rereading. Once a day the writer also copies each object that has only one name, such as those of earlier releases, at 16 MB/s.
