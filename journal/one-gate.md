@@ -66,3 +66,12 @@ A backup's header has no date, so its date is printed after the load.
 
 Nearly every real restore from a backup now needs a second run with `--give-up`. A cluster without an archive needs `--old-nodes-stopped` too, which it did not before.
 A revocation that the old cluster archives during the load is no longer taken up, since its nodes are vouched to be off.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [backup.md](../docs/backup.md), "Real or rehearsal":
+
+- A restore also prints the date of the last ID that it keeps, for a backup only after the load. It asks the old cluster's folder and every archive in reach, those of earlier successors included, and asks again after the load.
+- An old node stops within seconds of reaching the archive, and stays stopped through a restart. The new nodes also tell it directly, on its peer port, for 30 days.

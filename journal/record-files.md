@@ -118,3 +118,11 @@ A copy of an unchanged state of 442 MB now reads 206 MB, in place of 515. That i
 - A restored backup loads its record into segments, as it has them in key order. So does a state that is put together from damaged ones.
 - A flush lists no file, but a checkpoint links each one, and copies the open one.
 - Each node that becomes the archive's writer still uploads the rest of its state anew, since those files differ between replicas.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [backup.md](../docs/backup.md), "What is restored":
+
+- **The record is made again from the archive's log,** as far back as the nodes had it. If some of that log is lost, `--retire-damaged` retires every period through that point instead. The state is then whole.

@@ -71,3 +71,16 @@ replaying 3.7 million transactions took 172 s on one of those machines, and the 
 
 Nothing of 0.1.0 is rewritten, so there is no step that could run out of disk or be left half done. The first start only adds empty column families. Killed at 39 moments
 25 ms apart, before, during and after that, the frozen state opened each time with the same digest.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [backup.md](../docs/backup.md), "Back up":
+
+- A node keeps its last four interrupted backups for those minutes. A lock on `FILE.partial.lock` keeps a second command off the file for as long as the first one lives. The node reads the first rows again for its signature, but does not send them.
+
+From [backup.md](../docs/backup.md), "What is restored":
+
+- With `--to`: A time counts in the cluster that was the real one then, and goes by transactions' [dates](../docs/time.md). A time before the first transaction or after the last is refused.
+- New terms start at the millisecond of the restore, so no ID names two transactions. `restore` refuses if `init` was over a minute ahead of its clock, and `found` refuses if the restore was. Set the wrong clock right, and repeat that step.

@@ -60,3 +60,13 @@ Those were not timed apart. A check is still 0.3 s slower.
 - Whoever has a node's key, or the authority's, can sign anything. After a revocation, [the cluster's folder tells](bugs/revoked-key-signs-files.md) which backups and exports were signed in time.
 - A real file from before the upgrade [needs the operator's word](bugs/forged-backup-claims-to-be-old.md), since a forgery can claim to be one.
 - A holder of the archive's key can still delete objects, [add revocations](bugs/archived-revocation-can-be-edited.md), and forge the archive's identity. Reads of retired rows rely on the encryption, and `archive check` on the periods' committed hashes.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [backup.md](../docs/backup.md), "Signatures":
+
+- Nodes sign a backup's hash together with a head, and the archive's log and copies of the state in the same way. The check and the restore look for the keyring beside `ca.pem`, and then, unless it is wrapped, where it lay when the backup was made.
+- The file `certs/signatures` notes each backup and export that is made or checked with the cluster's folder. The folder learns of revocations that were made elsewhere at the administrator's next `status`, `backup`, `export` or revocation, and then disregards that signer's files which it has noted since the last one. A failover likewise disregards the lost machines' files that were checked since the last `status`. A restore also goes by the archive's revocations.
+- A cluster that began with `init` of 0.3.0 or later always refuses an unsigned file, and checks the signer against its ID, which is a hash of its authority's key. An upgraded cluster refuses one from the first `status` after the upgrade on, and checks the signer against the folder or `--authority`.

@@ -39,3 +39,12 @@ We guessed that `compare` lost its time in tiny first pieces, and made those 24 
 - `export` reads its pages one after another, which takes the node 4.6 s.
 
 What eight reading threads of low priority do to the waits of writes has not been measured.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [backup.md](../docs/backup.md), "Compare replicas":
+
+- `tidemark compare` hashes every replica in parts of 32 MiB, and stops at the first difference. Every 10 s it moves to a newer version, unless you give `--at`, and prints the `--after` with which an interrupted run goes on. A node that does not answer within `--timeout` is reported and left out.
+- First each node checks its [files of the record](../docs/storage.md#the-record) against their checksums. Those that have the same hash on every node are then left out of the count and the digest. With `--rows` it hashes their rows instead, which is slower, and gives a digest that another cluster with the same rows shares.
