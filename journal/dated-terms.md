@@ -41,3 +41,11 @@ An ID can still be issued again in four cases, in each of which the cluster has 
 In the last two, every input of the nodes is what it was the first time. Only random numbers could differ, and terms must be ordered. So no fix is possible for those, and the try with random jumps only lowered the chance. `DatedTermsTest.andOneWhoseWallClocksWentBack` shows one.
 
 The first case has [an unfinished fix](bugs/dated-term-passes-a-recovery.md). Nothing was tried for the second, since a node of 0.3.0 would take the jump for a recovery.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Recover from a lost majority":
+
+- The term after a recovery comes from the date, by the median of the nodes' wall clocks. If they are split in halves over 10 s apart, `recover` refuses.

@@ -68,3 +68,12 @@ The effect on throughput has not been measured by itself. A clone of the cluster
 
 If no head is in reach within those 2 s, the cluster serves without its last commits until the first one is shown. That is the assumption *Heads* in [the known issues](../docs/assumptions.md#heads).
 The disasters do not resume a leader with its memory, use images from before an earlier recovery, leave a member out of `recover`, or crash a node in the middle of one.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "When commits are missing":
+
+- When the node that holds missing commits returns, the cluster goes on by itself, unless that holder remembers that a majority of the disks once held more. Those may have had later commits too, so `status` then asks for `recover`.
+- Only the last commits of a [lost majority](../docs/operations.md#recover-from-a-lost-majority) need no naming, if the archive lacks them too, and either an intact disk or every voter answers.

@@ -53,3 +53,11 @@ The planted bug `order-fits-any-disk` drops the comparison of IDs, and fails 2 o
 ## Cost
 
 One command in each set-up script for several machines, and one reopening of each node's empty storage. Nothing on the write path.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Found it":
+
+- `tidemark found` signs an order that names each node's disk. The order's hash is the *history ID*, which the cluster's folder, the archive and clients remember.

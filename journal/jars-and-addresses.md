@@ -34,3 +34,11 @@ The first check joined a jar in memory, and copied it as it grew. With a jar of 
 Reading the row from the state is not enough. A node that was down while the present leader joined refuses that leader's connection, and so never gets the entry that names it. Nodes therefore tell each other the row every two seconds, and keep a copy outside the state. `NoFilesCopiedIT` has that case.
 
 A node on an empty disk still knows only its file. If no peer in that file is left, it needs a new one.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Change the machines":
+
+- Where a node's `node.toml` and the cluster give one machine different addresses, the file wins. A restored cluster goes by its files alone.

@@ -88,3 +88,12 @@ A node also initializes the classes of consensus and the write path when it star
 
 We had feared that a compiler of low priority would keep a cold node cold where cores are short. One pair of runs did not bear that out. Five cold nodes and their driver shared ten cores at 20,000 a second.
 Their backlog was gone after about 20 s with the lower priority, and 25 s without; the second cluster also changed its leader once.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Install":
+
+- `-XX:+DisableExplicitGC` in `TIDEMARK_JAVA_OPTIONS` has no effect.
+- On a Linux before 6.1, a node near its capacity gains a few percent if you write `advise` to `/sys/kernel/mm/transparent_hugepage/shmem_enabled` at each boot.

@@ -67,3 +67,17 @@ such an entry ends its segment. A bad header on the very last flushed record sti
 
 Seed 3728 then found a hang: peers in a roll call asked for the skipped entries for ever, as their segment
 could not be trimmed without a leader. The log's base now lies after the damage, so they take a checkpoint.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Recover from a lost majority":
+
+- The members that a roll call waits for include two non-voters, a node that the log never listed but that is in a `node.toml` or has called since there was last a leader, and for a lone voter any other node there.
+- At the end of the best log, entries that a head shows to have been undone are dropped. Those that no head proves are kept, and the answer lists them as in doubt: they may have been reported Invalid.
+- `recover` changes nothing unless the named nodes all reach each other on their peer ports, and none has the caller's certificate as revoked. If one restarts, or a missing member returns, before the recovery has ended, it is called off.
+
+From [operations.md](../docs/operations.md), "Confirm the revocations":
+
+- A revocation can be lost like any write. So before any node can lead, the named nodes apply every revocation that `prod/` or one of them knows of, unless it is of a named node. They then commit those again. If Committed writes may be lost, they also take the archive's, and `recover` says if it could not read them. It lists any that no node has signed, and does not apply those: repeat the real ones, and delete the objects of the others, which `archive sync` names.

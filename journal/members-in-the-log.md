@@ -125,3 +125,14 @@ minutes, as if an operator had chosen it. In the trial that kept it out of the b
   learnt of the revocation and dropped its voter. It now kills at once, and looks for any election.
 - A test of catching up had measured nothing: its "follower" happened to be the leader. New random draws
   made the other node win, which showed it.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Change the machines":
+
+- `replace` refuses a node that still answers you or the leader, also from a copy of the folder that has an earlier address for it. It shuts the old machine out for good, and the new one votes once it has caught up. A machine that lost only its disk just starts with an empty folder. A repeat shuts out the files of the run before too, so install those of the last.
+- `promote` can refuse while a voter has been down since before the node was added. Start that voter, or remove it first.
+- `member remove` refuses if too few voters would be working and keeping up, and warns if fewer failures can be survived.
+- `status`, `compare` and `remove` know a member that only the log lists, as after a `recover` that lost its removal. Its region and address are empty.

@@ -71,3 +71,11 @@ After these checks, 48 of 64 variants of a sample file gave its totals, one with
 ## Certificates
 
 All nodes' certificates were issued in the same second, so a missed renewal cut every link at once. A fixed offset for each node fails when nodes are added or renewed on different days. Instead each new certificate takes the first expiry, a year or more ahead, that is two weeks from every other node's.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Certificates":
+
+- If the archive does not get a revocation within 5 s, `cert revoke` exits with 7, but `replace` and `member` only warn.

@@ -59,3 +59,11 @@ by the missing members is used again.
 
 A resumed boot did not rewrite the witness, and could acknowledge more than the witness had seen
 (`1a870a2`, in [simulator-findings.md](simulator-findings.md)).
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Restart and upgrade":
+
+- A node that lost only its process votes 410 ms after its start, and serves once it has caught up. One that lost its memory or any of its disk does both once it has caught up and a majority has committed its return. After a majority has lost its memory, all members must answer a roll call, but one non-voter may be missing.

@@ -52,3 +52,31 @@ that it can read, so that they can be saved. With an archive that is only out of
 
 A node that catches up from the archive first asks the leader whether its log has the archive's end. It used to ask once. On a busy machine, a node that had just started asked before its link for calls was up,
 gave the archive up, and fetched a peer's whole state. `ArchiveRepairIT` failed on that once. The node now asks up to ten times, half a second apart.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Damaged data":
+
+- What a node does when each of these is damaged:
+- *A [file of the record](../docs/storage.md#the-record):* Serves on, hands over if it leads, and replaces only that file: from the rows that are sound in its own and its peers' copies, or from its log, or from the archive. If three tries fail, it goes on as in the next row.
+- *The state, as a read, the check of cold files or a peer finds:* Serves on, hands over if it leads, and fetches a peer's state. It then closes its connections for a moment.
+- *The state, so that it cannot be opened or written:* Rebuilds it from its log, if that reaches back to the start. Otherwise it fetches one, and meanwhile votes and takes entries but serves nothing.
+- *Every node's state:* Puts one together from the rows that each can still read, and its log. That takes room for a second state, and keeps no history.
+- *A table of recent writes, with no sound peer:* Does the same, and takes that table's writes from its log.
+- *A state that no peer can replace, or a lone node's:* Takes the archive's newest sound copy that its log reaches, then the archive's log up to where its own begins, and then its own. That loses nothing, and takes room for a second state.
+- *The log:* Cuts it there, and catches up before it votes. Damage to what the state already holds costs nothing.
+- *The log, as its files are deleted by hand:* Links back each file that its state has not flushed, from `unflushed/`, both while running and at a start. Nothing Committed is lost. If `log/vote` went too, a lone node or a majority needs `recover` after its next start.
+- *The log, as a file is deleted from both `log/` and `unflushed/`:* Catches up before it votes again. A lone node or a majority serves nothing, and may have lost all from that file on.
+- *The log, so that one sector or file cannot be read at a start:* Likewise, but keeps what it cut until it has a peer's entries or you run `recover`. If the error passes first, it logs that the part "can be read again" and takes it back. The disk still counts as lost, so a lone node or a majority needs `recover`, which then loses nothing.
+- *The log, so that several of its files cannot be read at a start, or its only one, or reads fail now and then:* Exits and changes nothing, as the disk may come back. If it does not, start the node on an empty folder.
+- *The log, so that a running node can read none of it:* Hands over after 10 s if it leads and another voter has caught up, and trims nothing, as the disk may come back.
+- *The log, so that it no longer reaches the state:* Keeps the state, and does likewise. Only if the file `flushed` and its companion `flushing` are lost too, it moves both to `damaged/` in its data folder, and starts empty.
+- *`revoked`:* Lets only administrators in until it has caught up.
+- *`pins`:* Keeps all history for the longest lease of a pin, so that audits can pin again.
+- *`addresses`:* Goes by its `node.toml` until its state or a peer tells it the rest.
+- *`callers`:* Ends no roll call for 10 s, in which those machines call again.
+- *Both `pending-0` and `pending-1`, or both `notices-0` and `notices-1`:* For a day, gives each client a [notice](../docs/api.md#reads), since a Pending write may have been undone. Its `txid` has term 0.
+- *Both copies in its logbook:* Counts its disk as lost after a reboot, and catches up before it votes.
+- `status` names a node that awaits a copy. If a file of a lone node's state can be read again, it finds that out within a minute.

@@ -56,3 +56,11 @@ A node that is restarted at 90,000 writes a second answered after 3 s, and had c
   Buddy are built for Java 5, whose classes cannot be cached, and signed jars are skipped too.
 - **"Without `AlwaysPreTouch` the heap costs nothing."** ZGC allocates the whole initial heap in shared memory
   either way.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [operations.md](../docs/operations.md), "Install":
+
+- The *start caches* (150 MB) let nodes and commands start sooner. The launcher makes them after each install or change of Java, by running a small cluster on loopback for about half a minute, in the background. It makes none on a machine with under 4 GiB.
