@@ -29,3 +29,15 @@ The first rule compared the IDs only with the free disk. So on a disk that anyth
 Now the IDs and the free disk together must also be over a quarter of the volume. A share of the state would not do, as another program's file is no part of it. A half would leave a disk unguarded whose accounts and last day take half. The quarter was chosen by reasoning.
 
 `FillingDiskIT` tries both this and early retirement on a real node. A node stops taking writes at 32 MiB free, so a refusal needs over 320 MiB of IDs, which is ten million. The test therefore pads a few real IDs with large rows.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [runbooks.md](../docs/runbooks.md), "Full disk":
+
+- A node with a full disk goes on for as long as its log's spare files and its memory last. It resumes once there is room, or its history has expired, and may close its connections as it does. RocksDB may log an `IllegalArgumentException` about a `BackgroundErrorReason`, which does no harm. A node that is started on a full disk waits for room too.
+
+From [runbooks.md](../docs/runbooks.md), "Undated request IDs":
+
+- When the free disk is under a tenth of their size, an identity that holds over a quarter of what is free gets `FORBIDDEN` for new undated IDs. Its resends, look-ups, cancels and dated IDs are still answered. The refusal ends by itself when there is room. It goes by the leader's disk, so give all nodes the same size. If other data takes three quarters of a disk, the IDs are not what fills it, and there is neither a warning nor a refusal.

@@ -71,3 +71,27 @@ No in-process test ran the code that tells a client Committed, and the simulator
 
 A narrower bug, in which only the final status after a Pending reply is wrong, survived 400 seeds, so `WriteCallTest` checks that. The Java client's writes were undone only 31 times in 200 seeds.
 The simulator revokes nobody, keeps no notices on disk, and takes the event loop's way for a get only as far as opening its version. `MemoryReadsTest`, `PooledWritesTest` and the tests on real nodes cover those.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [runbooks.md](../docs/runbooks.md), "Overload":
+
+- Why writes wait at each gate, and what to look at:
+- *`connections`:* They do not wait: a connection is closed, as its identity has its share of them, or its address has failed too many handshakes. A client that leaks connections, or a stranger.
+- *`pacing`:* Their identity is refused, or polls, so often that its connections are read slowly. The time counted is that of connections. That client.
+- *`session_credit`:* Their identity has a queue on this node, so they stay in the client. The time counted is that of sessions. The gate that holds that queue.
+- *`memory`:* They do not wait, but are refused: their identity has its share of the memory for writes. A client that ignores its credit, or uses HTTPS.
+- *`no_leader`:* The node knows no leader. [Leader changes](../docs/runbooks.md#leader-changes).
+- *`behind`:* The node's state is too old to run them on. [Lagging replica](../docs/runbooks.md#lagging-replica).
+- *`link`:* The way to the leader is full. That link's bandwidth and loss.
+- *`credit`:* The leader grants this node no more. The leader's `limited_by`.
+- *`executor_share`:* Slow calls of their identity or procedure hold its share of the executors. `tidemark top`.
+- *`races`:* The leader is crowded with calls that it must run itself. `tidemark top`, for reruns.
+- *`results`, `untaken_replies`:* Their identity awaits too many large results, or does not read its replies. That client.
+- *`flood`:* Their identity sends more than commits without delaying others. That client.
+- *`execution`:* No rule holds them, and the executors are busy. The node's processor and disk.
+- *`leader`:* The leader has them, and lacks room in its window or log. The leader's `limited_by`.
+- *`reruns`:* The leader must run them itself, as when their keys are contended. It refuses them if too many wait, or if they are too slow to have keys held. `tidemark top`, for the keys.
+- *`conflicts`:* Their identity keeps losing conflicts, so its replies are spaced. That client's hot keys.

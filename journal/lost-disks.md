@@ -81,3 +81,7 @@ From [operations.md](../docs/operations.md), "Recover from a lost majority":
 From [operations.md](../docs/operations.md), "Confirm the revocations":
 
 - A revocation can be lost like any write. So before any node can lead, the named nodes apply every revocation that `prod/` or one of them knows of, unless it is of a named node. They then commit those again. If Committed writes may be lost, they also take the archive's, and `recover` says if it could not read them. It lists any that no node has signed, and does not apply those: repeat the real ones, and delete the objects of the others, which `archive sync` names.
+
+From [runbooks.md](../docs/runbooks.md), "Lost majority":
+
+- Without a majority, a node whose process has restarted gives final statuses, and serves only reads `at` a version. On one whose machine has rebooted, committed reads stop until it is confirmed.

@@ -72,3 +72,11 @@ The planted bug `sign-when-applied` feeds the tree from applied entries, and `tr
 - `sys.tree` never shrinks. It grows by about 22 GB a year at 40,000 transactions a second.
 - A notary that was away for longer than the archive's retention cannot be given its consistency proof, and must begin again.
 - A request for an old receipt reads its whole stretch, and nothing is cached between requests.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [runbooks.md](../docs/runbooks.md), "Records differ":
+
+- A node whose hash of the record differs from a head hashes its rows again, which cures a fault of its memory.

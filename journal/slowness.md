@@ -44,3 +44,25 @@ A write that goes well costs three stores and a few comparisons, and no further 
 - `explain TXID` knows of a decline only from a note. The log has the verdict, and could be asked.
 - A write that has no ID yet, or is Pending, has no note until it ends, so its request ID finds nothing.
 - The console is not built. It needs `Survey.ask` once a second, and can serve `ClusterStatus`, `Top` and `WriteStory` as they are: all are records that print as JSON. `Vitals.links` has its map's round trips, and `Support.history` the last hour for its plots.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [runbooks.md](../docs/runbooks.md), "Slow payments":
+
+- `status` names each `kind` of cause at these thresholds:
+- *`processor`:* The process stands still for 25% of the time, or a thread of the write path waits for a core for 40%. Or the node is 90% busy, and writes queue for it.
+- *`disk`:* A sync takes 50 ms, or 10 ms and five times the others'. Or the disk has stalled, or compaction is behind.
+- *`link`:* A round trip takes 30 ms more than 1.5 times the least of the last hour or two, or writes queue for the way to the leader.
+- *`hot_key`:* 20 races are lost a second, and that is a tenth of all writes or the losers wait.
+- *`flood`:* One bank has four fifths of a node's refusals for load, or of its queue while others wait less.
+- *`gate`:* Writes wait 30 ms at a gate, for none of these causes.
+
+From [runbooks.md](../docs/runbooks.md), "Stuck payments":
+
+- `explain` prints these lines:
+- *`Attempt`:* Which node took the write. If it took 200 ms, the time in each stage and the gate that held it.
+- *`Waits for`, `Waited for`:* The voters that lack it, or those whose disks completed the majority.
+- *`Waits then`, `Slow then`:* What `status` would have said at the time, for up to an hour.
+- Each node notes its slow, declined, refused and Invalid writes in at most 16 MiB of memory, which holds about 200,000 until it restarts. The bank with the most notes loses its oldest. A note has no amount or message.
