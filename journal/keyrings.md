@@ -29,3 +29,16 @@ The rejected options were reasoned about, and not built. [Signed backups](signed
 - `key wrap` was run only with a shell script as the service.
 - The look for dm-crypt was run only on folders that imitate sysfs, and on a machine without it. An operator cannot declare a cloud's encryption.
 - The authority's key and the nodes' own keys stay in plain files. No key is ever dropped from a ring, and none rotates by itself.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [keys.md](../docs/keys.md), "Rotate":
+
+- After a rotation, a node reads its new `archive.key` within 2 s, and writes with the new key once every node that answers has it, whether or not it restarts meanwhile. No restart takes it back to an older one: a node that starts with a key that it has not yet used archives nothing until the others have answered, or for 30 s. `key rotate` refuses if a node has other keys than the folder.
+- Whatever is encrypted names its key, so a missing key is never taken for damage. A restore or a check stops, and names the key. A node that lacks one treats the archive as down, and `status` says so.
+
+From [keys.md](../docs/keys.md), "Use a key service":
+
+- `key wrap` also wraps the copies in the folders of removed nodes, and the key of an archive that is added later. Before any file changes, it checks that every key comes back.
