@@ -69,3 +69,15 @@ gate now subscribes itself.
 - Armeria has its own `HttpServerCodec`. The first version looked for Netty's, and installed nothing.
 - The limit of 400 resets a minute guards against strangers. Ours have certificates, and a cancelled
   call's work stays charged to its identity, so it is off.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [security.md](../docs/security.md), "Rotating and revoking":
+
+- `MembersApartIT` sends every request with no certificate, a foreign one, a revoked one, a node's and another member's.
+
+From [security.md](../docs/security.md), "What you must protect":
+
+- A stranger who shares a bank's address, as behind a proxy, holds up that bank's new connections only by flooding it.
