@@ -50,3 +50,17 @@ After a step back, payments get late dates that lie close together, until the cl
 provisional until an administrator acts. A statement on an idle cluster commits a tick. The cost in throughput has not been measured.
 
 While a node of 0.2.0 may still lead, dates are not in order, and [no span of time is final](bugs/final-statement-during-the-upgrade.md).
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [time.md](../docs/time.md), "Dates":
+
+- If no later date is Committed by then, the node commits a *tick*: a transaction that changes nothing. An idle leader also commits one each day.
+- The embedded store dates by its own clock, however far that steps forward. While the clock is behind the last date, it repeats that date.
+
+From [time.md](../docs/time.md), "When the clocks are wrong":
+
+- With nodes down and the rest at odds, the clocks' time runs on from their last agreement. If they have had none since they started, they go by the slowest clock that is not behind the log, and a deadline within their difference gives `UNAVAILABLE`. So does a payment, if they are over a minute apart. Set the wrong clock, or start another node.
+- After a step forward of over 2 s, a node lets no history go for its age until `budget.history_retention` has really elapsed, unless it restarts meanwhile.
