@@ -39,3 +39,11 @@ Gets, scans, history and the feed all unpack, and so exports do too. A retired r
 ## What is left
 
 The table still grows for good, by about 50 bytes a call: 170 GB a day at 40,000 a second. That is about what random request IDs take. A hold's message is in no record row, so the trail keeps its own copy.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [audit-trail.md](../docs/audit-trail.md), "The audit trail":
+
+- A text of 64 bytes or more that the same transaction appends to a record table, such as a payment's message, is stored only there. Readers get it in `details` all the same, from the archive once its row has retired. If the archive has given the row up too, `[given up by the archive]` stands in its place.
