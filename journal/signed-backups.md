@@ -70,3 +70,7 @@ From [backup.md](../docs/backup.md), "Signatures":
 - Nodes sign a backup's hash together with a head, and the archive's log and copies of the state in the same way. The check and the restore look for the keyring beside `ca.pem`, and then, unless it is wrapped, where it lay when the backup was made.
 - The file `certs/signatures` notes each backup and export that is made or checked with the cluster's folder. The folder learns of revocations that were made elsewhere at the administrator's next `status`, `backup`, `export` or revocation, and then disregards that signer's files which it has noted since the last one. A failover likewise disregards the lost machines' files that were checked since the last `status`. A restore also goes by the archive's revocations.
 - A cluster that began with `init` of 0.3.0 or later always refuses an unsigned file, and checks the signer against its ID, which is a hash of its authority's key. An upgraded cluster refuses one from the first `status` after the upgrade on, and checks the signer against the folder or `--authority`.
+
+From [export.md](../docs/export.md), "Exporting for an audit":
+
+- Nodes then read the same rows a second time. One signs their hash together with the export's and with the name of whoever made it, and adds the export to the [audit trail](../docs/audit-trail.md). The check compares every line with those rows, so not even its maker can edit an export unseen.
