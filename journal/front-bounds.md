@@ -81,3 +81,8 @@ From [security.md](../docs/security.md), "Rotating and revoking":
 From [security.md](../docs/security.md), "What you must protect":
 
 - A stranger who shares a bank's address, as behind a proxy, holds up that bank's new connections only by flooding it.
+
+From [api.md](../docs/api.md), "Writes":
+
+- A request that changes anything is `BAD_REQUEST` if it has `If-Match` or another `If-` header, `Content-Range`, a `Content-Encoding`, a `Transfer-Encoding` other than `chunked`, or a header that overrides its method.
+- Over HTTP/1.1 a request ID cannot have a `?`, since generated clients and the JDK's send that for any letter that is not ASCII.

@@ -51,3 +51,11 @@ The rules above left [three ways to miss a notice](bugs/notice-goes-astray.md), 
 
 An acknowledgement counts only for an ID that is already lost, so a program can send its last one for ever. Tokens that never come back keep their room, which costs others time and no answer.
 A session without a token first kept the old rule, and so [lost its notice at a reconnect](bugs/reconnect-loses-a-sessions-notice.md). It now follows the same one.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [api.md](../docs/api.md), "Reads":
+
+- A node cannot tell callers without a token apart, so it answers their writes only once those are final. The exception is a gRPC write that sets `untracked`, whose caller follows it by itself. A Pending answer waits until the node has noted the ID on its own disk.

@@ -78,3 +78,12 @@ From [security.md](../docs/security.md), "Rotating and revoking":
 - A head stays valid after that certificate has expired, but not after it was revoked. The heads in [backups, exports and the archive](../docs/backup.md#signatures) have rules of their own.
 - A head of another history stops nothing. A restore makes another history, so a rehearsal cannot stop production.
 - A node verifies only heads that its log lacks, and [only so many](../docs/limits.md#sharing-a-node) for each identity.
+
+From [api.md](../docs/api.md), "Heads":
+
+- A request runs only once the node has found your heads in its committed log. The exceptions are the node's status and the calls by which an administrator changes the cluster, and they never replace a head that is lost.
+- A request whose head is in one of these states:
+- *Is ahead of this node:* Waits up to 2 s, and is then `UNAVAILABLE`. Ask another node.
+- *Is old, and the node cannot read its log there within 2 s:* Is `UNAVAILABLE`. Try again, or ask another node.
+- *Is older than this node's copy of the state:* Waits up to 1 s while the node asks its peers. It runs if none of them can tell.
+- On a stream that was opened with a head, each page of the feed has a later unsigned one, and each batch of events ends with a heartbeat that has one. Over gRPC every page has it. If the head shown is signed, and always over gRPC, the page or heartbeat also has a `signed_head`, unless the stream's last one reaches as far.
