@@ -56,3 +56,26 @@ The window stays because a backlog in a queue leaves as soon as there is room, w
 - Deadlines were checked by searching every unfinished call each 50 ms. Under a backlog that, with packing messages, was 12% of the client's CPU. The search now runs only when the earliest deadline is due (29f8cb4).
 - `history` read a follower's newest committed version, and missed the client's own last write. A test on real processes caught it.
 - A pinned scan that moved to another node for a moment failed with `TOO_OLD`, though its pin was intact. It now waits for the pin's node.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [client.md](../docs/client.md), "Reading":
+
+- A feed's `poll` throws `TOO_OLD` only if no node has the position at which that call began. While a node that may have it is down, that is `UNAVAILABLE`; poll again. A pin is taken again on another node within 7 s, or fails with `TOO_OLD` if the version has left that node's retention.
+
+From [client.md](../docs/client.md), "Failures and load":
+
+- The client keeps a session with every node, and sends its calls to one near follower, or to the leader if no follower is near. A leader with only one neighbour left in its region shares the clients with it. It connects through the JVM's HTTPS proxy, if one is set.
+- *Another node would answer sooner:* Moves its writes, reads and feeds there: at once if that gains 50 ms, and otherwise by a chance that grows with the gain. It times a node by a ping, the node's mean wait for a commit, and how late it shows commits. The leader must be 10 ms quicker, and have cores to spare.
+- *A node that it left is quick again:* Comes back within some seconds. A node that relapses is avoided for up to 16 s.
+- *The node grants no credit, or cannot keep up and holds writes for 50 ms:* Writes through another near follower, or gradually through the quickest other node. Failing that, it keeps the writes in order, and fails one with `OVERLOADED` near its deadline. Reads do not wait for them.
+- *An answer is overdue:* Sends new calls to another near node. If the first stays silent, or the other answers in time, it resends what the first holds.
+- *Another node lists the node's certificate as revoked:* Leaves it. A new client waits up to 1 s to hear a second node.
+- *Only one of three or more nodes answers:* Believes it about a write only [beside a head that another has signed](../docs/security.md#rotating-and-revoking).
+- *The leader changes:* It stays with its node for up to 0.4 s without a leader. The node offers its writes to the new one, and gets a second to catch up before it can count as overdue.
+- *All near nodes are overdue, or the leader has just changed:* Sends each write to the near node that holds the fewest of its writes.
+- *The node is stopping, or is far behind:* Sends new calls to another, and still gets the answers that the first owes.
+- *No node has a leader:* Keeps new writes, so that they fail as refused if the time runs out.
+- *A node refuses with `UNAVAILABLE`:* Prefers others for 1 s, and retries after 4 ms, doubling up to 1 s. A refused read moves no writes.

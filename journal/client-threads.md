@@ -111,3 +111,11 @@ Closed loops on one real node were not slower. The client of `9a3c2791` ran thre
 
 The kernel has 31% of what is left, and TLS 14%, which makes 9 µs for this many messages. The rest is flat: no method has over 3%, and the top ones are where an object is first touched, which suggests cache misses.
 So the goal of 8 µs needs fewer messages, as a gateway would send.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [client.md](../docs/client.md), "Settings":
+
+- A call leaves at once, unless its threads carry over 5,000 writes a second that each take 10 ms or more. They then gather calls and replies for up to 0.2 ms, which saves processor time.

@@ -59,3 +59,7 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [api.md](../docs/api.md), "Reads":
 
 - A node cannot tell callers without a token apart, so it answers their writes only once those are final. The exception is a gRPC write that sets `untracked`, whose caller follows it by itself. A Pending answer waits until the node has noted the ID on its own disk.
+
+From [client.md](../docs/client.md), "Reading":
+
+- The Java client's `ROLLED_BACK` is never lost: if the read that would get it is interrupted or cancelled, or its future times out, the next read gets it.
