@@ -25,3 +25,11 @@ In a sheet of three rows every column has few values, and `Ann`, `Bob` cannot be
 **Numbers.** The old tests had 71 columns that mark a debit, and all still stop. A dry run of 500,000 rows with two unused columns took 9.2 s, and 11.7 s with 0.2.0 (one run each, on a shared machine). Of 73 variants of a small sheet, as spreadsheets and people save them, none was misread and 18 were refused with their cause.
 
 **Cost.** Harmless columns such as `status`, `product`, or remarks that all say `checked`, now need `--ignore`. So does a column of signs that holds only credits.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [cli.md](../docs/cli.md), "Importing accounts":
+
+- Nothing is guessed or rounded. `1,234` or `001,234` needs `--decimal point` or `--decimal comma`, and `kr.500` a space. A fraction of a cent, an exponent, a negative amount, an amount that spills into the next column, another currency's symbol, `GBp`, an account listed twice and one above the header are bad rows. So is an amount with decimals or a currency under `--minor-units`, and a row of totals: give an account that really has such a name in full, as `north/Total`. A new bank whose name resembles a known one stops the import, unless `--new-banks` is given.
