@@ -62,3 +62,11 @@ The operations port asks for no certificate, so a bank's figures cannot be metri
 A write costs two readings of the clock, two map look-ups and four additions to striped counters. The age of the oldest Pending version costs it nothing: a chore notes the applied position ten times a second.
 
 The dashboard's test gives a real node's samples to `promtool`, which runs each query in Prometheus's own engine and must find a number. Grafana itself is not run.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [ledger.md](../docs/ledger.md), "Statements":
+
+- In CSV, control characters are `\xNN`, and text that a spreadsheet would convert gets an apostrophe: any that does not start with a letter, every `txid` among it (`'2.190`), and what looks like a date or a boolean (`'mar/1`). So does a formula after a semicolon (`a;'=1+1`).

@@ -25,3 +25,11 @@ Pages lie in `l.cycle`, so that an audit needs no table that an older node lacks
 ## What still limits it
 
 The close is one transaction, since it must see all positions at one ID. By arithmetic, the 64 MiB that it may read hold about 500,000 positions; the test has 54,000. Payments between banks wait for its rerun, whose time grows with the positions. Only reading old versions inside a procedure would make that constant.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [ledger.md](../docs/ledger.md), "Tables":
+
+- In `l.cycle`: With over 5,000 positions, the gains and the positions at the close are in *pages*, whose keys go on with a line feed.

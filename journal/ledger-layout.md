@@ -30,3 +30,16 @@ Totals cannot show a payment made twice within one bank. Comparing each balance 
 ## Importing
 
 Of 65 variants of one sample file (delimiters, encodings, titles, number formats, damage), 49 gave the sample's count and totals, one with only a header gave none, and 15 were refused. One refusal is of an ordinary form, and is deliberate: a spreadsheet that shows `1.23E+15` has already dropped digits.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [ledger.md](../docs/ledger.md), "The ledger":
+
+- Where leaving one out of a write means "all", "no limit" or "clear it", `null` is refused, since JavaScript sends NaN so. That is a capture's `amount`, a hold's `expires_at_ms` and `controller`, a grant's `account`, `if_revision`, and the arguments of `policy` and `cutoff`. Elsewhere `null` counts as left out.
+
+From [ledger.md](../docs/ledger.md), "Tables":
+
+- Counters are 8 bytes, big-endian. Other values start with a format byte: 4 if they have a reference, else 2 in records and pages, 3 in a hold with a controller, and otherwise 1. `Tables.decode` and `tidemark scan` read them.
+- Rows of 0.1.0 have format 1. In place of the place, their keys have the time (6 bytes), the sender unless it is the first bank, a slash and the request ID.

@@ -79,3 +79,8 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [operations.md](../docs/operations.md), "Certificates":
 
 - If the archive does not get a revocation within 5 s, `cert revoke` exits with 7, but `replace` and `member` only warn.
+
+From [ledger.md](../docs/ledger.md), "The operator's day":
+
+- A sum over more than 20,000 holds or credit limits, or over about 32 MiB of holds and their messages, is left out, and so is `available` then.
+- In `ledger lag`: A lag that began before its node started, or over an hour ago, is marked `at least`. With `--all` it also lists the banks that have taken none since the nodes started. It counts what the nodes have sent, so a bank that stops reading shows only once its connection's buffers are full.

@@ -51,3 +51,12 @@ So the index takes 20 bytes for each payment among 90,000 accounts. More account
 - **A real month was not run.** Merges stop at 16 GiB, so a month at 40,000 a second would be about 400 files, and a statement looks into each of them three or four times. From a cold disk that would take more than 100 ms.
 - A rebuild goes oldest first, and a damaged file costs all later ones too. Newest first would help the statements that are most asked for sooner.
 - `status` does not count the index among what fills the disk.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [ledger.md](../docs/ledger.md), "Statements":
+
+- As a query, a statement costs its own entries however many have followed, since each node keeps an [index](../docs/storage.md#the-records-index). As a call it reads all the bank's later entries, and among about 500 banks or more it is too large. The query also reads entries that have retired to the [archive](../docs/archive.md#periods), where a call gets `TOO_OLD`.
+- A page is provisional if its span ends over a second ahead, the node could commit nothing within 2 s, the ledger's time is behind the clocks, the version named by `at` has no date that late, or its cycle's close is still Pending.

@@ -35,3 +35,11 @@ Three nodes on loopback shared a quiet 32-core machine, each with a 4 GiB heap. 
 | And a look-up for each due row, with no rest after the first page | 2.9, 3.3 and 2.9 s | 7 to 8 ms; 21 to 27 |
 
 The guess that the pace was the only limit was wrong. A profile showed 70% of the sweeper's samples in reading each due row again, as a scan of one key. The rate is now about 90,000 a second between pauses of the walk, so the cap of 100,000 decides, and 2 s is out of its reach. A higher cap would cost payments more. Lapses beside 90,000 writes a second have been counted only on the simulated clock.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [ledger.md](../docs/ledger.md), "Procedures":
+
+- An expired hold *lapses* within about a second: the leader calls `ledger.lapse`, which gives its funds back. The leader finds holds by walking through all that are open: about 10,000 a second, and 20 more for each that lapses. So a new one may lapse later, and 200,000 that expire together take about 3 s; `expire` does not wait for that.
