@@ -80,3 +80,12 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [runbooks.md](../docs/runbooks.md), "Records differ":
 
 - A node whose hash of the record differs from a head hashes its rows again, which cures a fault of its memory.
+
+From [receipts.md](../docs/receipts.md), "Old payments":
+
+- Rows from [before there were receipts](../docs/upgrading.md#from-release-020) were never signed. When you ask for one, the cluster commits a copy of it to `sys.restated`, and proves that copy. Such a receipt shows only what the cluster held on that day, and `verify` says so. Rows of 0.1.0 are found by a search. So are those that were put before their table changed from `APPEND` to `RECORD`. One request searches five million rows. For rows of 0.1.0, you must then narrow it with `--under PAYER/PAYEE/`. Any other search gives `UNAVAILABLE`, and that node goes on with it at your next try.
+- For an old receipt, the node reads the row again with up to 8,191 of its neighbours, and refuses if any of them is not what was once signed. Line endings and a byte-order mark make no difference to a receipt or a policy.
+
+From [receipts.md](../docs/receipts.md), "When the keys change":
+
+- A change of members waits for those signatures, and a voter that runs signs its own removal.
