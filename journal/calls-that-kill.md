@@ -58,3 +58,14 @@ Rewriting was rejected above, and 0.4.0 does it after all. A record indexer runs
 Other threads than the run's own [count for themselves](bugs/parallel-stream-ends-each-node.md).
 
 One real node survived seven runs that filled its heap with pieces of 16 bytes to 3 MiB, under ZGC with 1 GiB and under G1 with 1 GiB and 400 MiB.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [transactions.md](../docs/transactions.md), "Procedures":
+
+- Each operation of `tx` needs 64 KiB of free stack, so a recursion that goes too deep fails before it enters the store.
+- A run that has allocated a sixteenth of the heap fails if less than a quarter of the heap is left after a garbage collection. So does an application's code on other threads, as in a parallel stream, once a thread has allocated a thousandth of the heap.
+- A call that may have crashed a node is refused everywhere for a day, by its caller, request ID and arguments. That is one that was filling the heap, one that ran while such other threads filled it, or one that had allocated a sixteenth of it in two crashes of a node in a row.
+- A first run that asked for `now()` runs again if it is 2 s old when it would get its ID. If a bare majority has started with clocks that disagree, a deadline within that difference gives `UNAVAILABLE`.

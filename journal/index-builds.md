@@ -33,3 +33,11 @@ The node's processor time did not change for the build, and grew by 8% for the c
 
 Ten times a second, the leader looked for a step by scanning three small tables. A table's first scan of each part of the window looks at every write in it, whatever its table.
 On three nodes at 12,000 a second, with the example jar, that thread took 1.7 µs a transaction. Every cause of a step now writes a setting, so the leader plans again only when a setting, the term or a voter's jars have changed.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [transactions.md](../docs/transactions.md), "The embedded store":
+
+- Opening checks and builds the indexes if the tables, their extractors or a jar on the class path have changed. It always does if the code is not in jars, if a jar may have been replaced since the program started, or if an extractor captures a value that is not `Serializable`.

@@ -81,3 +81,22 @@ read something new each time. But one that reads two busy keys loses to *older* 
 often, and each such reservation parked every other writer. Tables are now reserved only after a loss
 on a key that the run before did not read (e5b0c66). The same load then commits 20,200 a second, with
 the core thread a third busy.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [transactions.md](../docs/transactions.md), "Lost races":
+
+- A call whose reads have changed joins a line for the key or range that it lost on. The lines take turns, so a long one delays no other. The call then runs again with what it read *reserved*: only transactions that would write there wait. Calls that share keys run in a row, each seeing the writes before it. So a call nearly always runs twice at most.
+- More calls in flight mean longer waits for their callers, but no fewer commits. When the leader gets crowded, the identities that lose most often [wait in their own queues](../docs/limits.md#sharing-a-node), and others go on.
+- A call that asks for the `version()` of a row written just ahead of it, or hashes or compares that row, waits for that ID. Such calls go one at a time, which is far slower.
+- One that writes a setting ends its row, and the calls behind it begin the next.
+- One that keeps reading new keys reserves whole tables after three defeats.
+- A row begins no further call after 2 ms, or after up to 12 ms on a machine whose threads wait for a core.
+- One that takes over 5 ms runs alone. If its procedure usually takes under 1 ms, it must take over 50. After 250 ms its reservation lapses.
+- One whose last run took over 250 ms keeps its reservation up to the time limit, and the writers of what it read wait that long. So split it, or use adds in place of reads. An identity gets that for a tenth of the time, and all together for half, after a first 2 s. It ends early if others' writes meanwhile take half of the window's memory. A call that only reads never gets it: make that a query. A slow call that goes without and loses again gets `OVERLOADED`. So does one whose procedure has four such runs under way. The embedded store has neither limit.
+- One that has lost eight reruns, and has been losing for longer than the time limit, gets `OVERLOADED`. That happens if a deadline that it tests passes during every run.
+- If one does not return, it and the calls in a row with it get `UNAVAILABLE` a second after the time limit. In an embedded store, so does a row whose virtual thread gets no carrier, 15 seconds after the limit or later.
+- When waiters fill a quarter as much memory as the [window](../docs/limits.md#store-and-history) may, newcomers to long lines get `OVERLOADED`. At half, all newcomers do.
+- A counter's overflow is a decline's reason only if there is no other, so that it tells nothing about a counter that the caller cannot afford to fill.

@@ -108,3 +108,12 @@ would waive the promise for those. But they are sorted by hash, so "old" is spre
 | **Forget all of one identity's, and refuse its undated IDs from then on** | Chosen. No key is ever written again, whole files go, and no promise is waived |
 
 So it helps only once a bank has moved to dated IDs. A file that also holds a neighbour's IDs stays.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [transactions.md](../docs/transactions.md), "Request IDs":
+
+- An ID that an earlier release ran in such a spelling, or in Latin-1, gets `REQUEST_EXPIRED` with that transaction. So does `Müller` if `M?ller` has run, as which the JDK's client sends it over HTTP/1.1. One that an earlier release stored so can still be resent, looked up and cancelled, in that same spelling. Half of a surrogate pair is refused too.
+- For a call that wrote nothing and kept no result, a look-up gets `TOO_OLD` and a cancel `REQUEST_EXPIRED`. Both name its ID.

@@ -69,3 +69,11 @@ put them behind every compiler thread, on the path of each write. Four runs of s
 at `023abab` had waits of 4 to 12 s while warming up, on a host that also withheld CPU. Since `56cd35b` they
 have normal priority, and three such runs at `204fe05` had a p99 of at most 0.4 s then. The change was
 not measured alone.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [transactions.md](../docs/transactions.md), "Where a procedure runs":
+
+- A call runs first on the node that received it. The leader runs it itself if something that it read has changed, or its deadline has passed; if it scanned, used an index, failed, took over 250 ms, or found its request ID still Pending; if its arguments are over 8 KiB, or its run over 32 KiB; if the follower lacks the active version of the application; if the nodes' releases differ, or their wall clocks by 2 s, which costs a round trip; or if, twice, the follower's version had left the leader's window, which costs two.

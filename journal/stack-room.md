@@ -19,3 +19,12 @@ The 64 KiB are an estimate with a wide margin: a read is some forty frames deep,
 The program's own procedures no longer ask when a node's executor proposes them, as they have no deep recursion. That is [5% of a run](rows-in-their-batches.md#the-rest-of-a-run).
 
 No specification promises this behaviour. `StackOverflowTest` is there to fail on a JVM that drops it.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [transactions.md](../docs/transactions.md), "The embedded store":
+
+- After a full disk, a repeated `commit()` may need `memoryBytes` of room, at most 1 GiB. After an exhausted quota the store must be opened again. A `rollback()` that fails on the disk has still undone the pending transactions, and new ones throw until the disk works.
+- Each call needs 96 KiB of free stack, and otherwise throws `StackOverflowError` and changes nothing.
