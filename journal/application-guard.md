@@ -38,3 +38,12 @@ Two hand-overs between threads for each call, and two more for each read of a ru
 ## What is left
 
 A function that takes just under 50 ms on every row still slows the others that share its threads. A thread that is stuck where [no brake](calls-that-kill.md#the-brake) reaches stays until the node restarts.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [procedures.md](../docs/procedures.md), "Finding what is slow":
+
+- In `tidemark hot`, members see only keys that they may read, both with the Pending writes and without. A read rule that throws hides its key.
+- A listed application's first version does not wait for a minority that is down.

@@ -48,3 +48,13 @@ killed, for twelve seeds. The random search over seeds does not include upgrades
 
 An upgrade makes every transaction in flight run again, three or four times over its course. A table
 with an index on 0.1.0 has no known version, so its application waits for one check after the upgrade.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [procedures.md](../docs/procedures.md), "Upgrades":
+
+- Jars are part of the state, whether they were deployed or listed. So they reach a new node, a backup and the archive, and each node checks them against their hashes. The state keeps the versions in use and the last 16, of up to 48 MiB each. A larger one can only be listed, and is in no backup. A restored cluster that no longer lists a listed jar holds it, and runs it after `app activate`.
+- A node that lacks the active version passes calls on, and answers `UNAVAILABLE` for reads of its tables. Activations are changes to `sys.set.applications`. While one is Pending, a member's call, current query or current read of an index of that application gets `UNAVAILABLE`, and can be sent again.
+- A version also covers the listed libraries, but a change of those alone undoes no `app deploy`, `activate` or `remove`. A jar that you add to Tidemark's `lib` counts as listed, except that a library there is visible only to the jars that name its classes. List a library that is found by reflection.

@@ -53,3 +53,11 @@ each text to UTF-16 and is applied 21 times, and the strings that the record mus
 - Request IDs were suspected of much, and cost 0.1 µs.
 
 `ledger.batch` keeps its calls' arguments as text through an annotation, so its outer document still goes to Jackson.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [procedures.md](../docs/procedures.md), "Procedures":
+
+- A field of type `Object` or `Number` gets a fraction as a `Double`, or as a `BigDecimal` if a `Double` would round it. A record's constructor and accessors may run twice for one document. Arguments and rows are read several times faster if their records have no Jackson annotation but `@JsonProperty`, and hold only strings, `int`, `long`, `double`, `boolean`, `BigDecimal`, times, IDs, bytes and enums, or records, lists, sets and maps by string of those.

@@ -43,3 +43,7 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [ledger.md](../docs/ledger.md), "Procedures":
 
 - An expired hold *lapses* within about a second: the leader calls `ledger.lapse`, which gives its funds back. The leader finds holds by walking through all that are open: about 10,000 a second, and 20 more for each that lapses. So a new one may lapse later, and 200,000 that expire together take about 3 s; `expire` does not wait for that.
+
+From [procedures.md](../docs/procedures.md), "Procedures":
+
+- A sweep makes up to 100,000 calls a second while they leave their rows no longer due, and far fewer otherwise. A refused one is tried again, logged, counted as a failure, and shown in `status`.

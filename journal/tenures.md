@@ -45,3 +45,24 @@ It also took a table that 0.3.0 had given up, which has no `left` mark, for the 
 ## What is left
 
 A leader of 0.3.0 writes no marks, so nothing should be deployed during the upgrade.
+
+## Details moved from the manual
+
+These held at 0.5.0, when the manual was shortened to what a user acts on.
+
+From [procedures.md](../docs/procedures.md), "Queries":
+
+- A query at an earlier ID runs the version that was active then, and in any view a member must also be allowed to ask it in the newest committed state. A former version is `FORBIDDEN` to a member if it reads a row that the rules have since hidden from that member, and for a member it may find no `recordIndex` or `retiredRecord`. In a call, a look-up in `tx.rights()` that a Pending write has changed gives `UNAVAILABLE`.
+
+From [procedures.md](../docs/procedures.md), "Upgrades":
+
+- What happens when a new version does each of these:
+- *Adds, changes or drops an index:* It is built first, while the old version goes on, or deleted afterwards. A member who reads it `at` an earlier version needs that version's rule too. Only admins and auditors can so read a dropped one.
+- *Leaves out a table, or is removed:* Nobody can write the table, and only admins and auditors read it. A member's feed that names it stops with `FORBIDDEN` before its next row, and can go on from there once a version declares it again. So does a member's feed of all tables, before a row that the member could read until then.
+- *Leaves out a type of event:* A reader that has yet to get such an event stops before it with `NOT_FOUND`, which names the cursor that passes over it. To end a type without stopping anybody, keep it with a `shownBy` that leaves out every write. If the node no longer has the earlier version's jar, each row of its tables without events counts as such an event..
+- *Changes a layout, other than from `APPEND` to `RECORD`:* Refused, unless the table is empty.
+- *Declares a plain table that has rows:* Refused.
+- *Declares a plain table that is empty:* Its earlier rows make no events, and only their owners read them. While its indexes are built, writes to it are `UNAVAILABLE`.
+- *Declares another application's table:* It takes over the rows that are there. Only admins and auditors read the table's past, which makes no events. The same holds for a table that was dropped.
+- *Has an extractor that throws on a row:* Refused.
+- The leader checks each index against its rows about once a day, and builds a wrong one anew.
