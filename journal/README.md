@@ -47,6 +47,9 @@ Within each subject, the pages that describe the present design come first.
 | Page | Decision |
 | --- | --- |
 | [Speed ideas that have been tried](speed-ideas.md) | Every idea that was tried, with its gain |
+| [What other traffic costs](other-traffic.md) | Jars and `bulk` cost what the common path does, and `kv` is bound by the disk |
+| [Beats that follow the load](stretched-beats.md) | A write waits for eight others, and for up to 8 ms on a node that is short of cores |
+| [From a proposal to its commit, at the peak](commit-path.md) | Each millisecond at the peak. The packer takes large entries, and a commit is told first |
 | [The rewritten write path on seven machines](peak-on-seven-machines.md) | On noisy machines at 90,000 a second, waits were longer than those of 0.2.0, and no processor time was saved |
 | [One write path](one-write-path.md) | Every node proposes whole batches under credit from the leader, inside the simulator |
 | [One flat form](flat-form.md) | Every run is validated where its bytes lie, by one validator |
@@ -72,6 +75,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [A lone voter on a lossy link](lossy-links.md) | While losses hold up commits it gets a second copy, on another stream |
 | [Routes](routes.md) | The leader sends one copy, to each neighbour in turn, and what is overdue goes again by another path |
 | [Fan-out](fan-out.md) | Two packed copies to the region that completes the majority, which relays to those beyond |
 | [Peer links](peer-links.md) | Peers agree on a version, a copy of a node is shut out, and streams carry both directions |
@@ -87,6 +91,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Going round a slow node](going-round-slow-nodes.md) | One measure moves clients and feeds, and a leader goes by its pauses |
 | [A change of leader at the peak](failover-at-the-peak.md) | Clients sit an election out, and the leader's spare capacity sets the recovery |
 | [Where a change of leader spends its time](change-of-leader.md) | Clients stay spread, signatures are checked once, and discarded code is what is left |
 | [The tail after a change of leader](failover.md) | Followers rehearse the leader's code, and clients keep their backlog off a saturated node |
@@ -113,6 +118,10 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Counters that a run does not fetch, and why they do not change in place](unfetched-counters.md) | The leader keeps the counters of its term, and the ring lost |
+| [Record rows stay in their batches, and a request ID is looked up once](rows-in-their-batches.md) | The window lists where record rows lie, and request IDs stay where they were |
+| [Larger write buffers, and a larger first level in a rush](write-buffer-size.md) | Buffers of 512 MiB, and what compaction costs in a steady state |
+| [400 GB on one node](four-hundred-gigabytes.md) | One node loads, restarts, audits and digests the brief's values |
 | [Bounds in bytes](bounds-in-bytes.md) | A step, queue or cache that holds things whose size a user chooses is bounded by their bytes |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
@@ -139,6 +148,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Feeds that have fallen behind](late-feeds.md) | Late feeds have threads of their own, and share what they read |
 | [The record](periods.md) | Appended rows lie in segments that are never merged, and retire in whole files, leaving a hash and totals |
 | [The record's files](record-files.md) | Rows are appended to files that are equal on every replica, repaired alone and archived once. That saves only 0.9 µs |
 | [The record, written once](record-written-once.md) | Files of the leader's packed bytes were not built, since the whole record costs 1.4 µs |
@@ -170,6 +180,10 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Finding a payment by its reference](references.md) | The record's index lists a payment under its reference, for each of its banks |
+| [An operator's calls, without storing their arguments twice](cheap-audit-trail.md) | A call's row is packed, and points to text in the record |
+| [Why is a payment slow?](slowness.md) | Nodes report vitals and keep notes of slow writes, and one function names the cause |
+| [The console](console.md) | A command polls the nodes and serves one page, behind a secret in its address |
 | [How fast a sweep may go](sweep-pace.md) | Work that gets done pays for a sweep's walk |
 | [Closing a cycle with many positions](large-cycles.md) | Gains are stored in pages, so that a close takes about 500,000 positions |
 | [The ledger's keys](ledger-layout.md) | A transfer is four adds and a put, and reads nothing |
@@ -201,6 +215,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Lists of calls, and the gateway](gateway.md) | HTTPS takes a list, and a gateway wraps the Java client in the nodes' own JSON |
 | [The client transport](front-transport.md) | gRPC and HTTPS on one port, with many requests to a message |
 | [Rights, feeds and rude clients](front-bounds.md) | Rights are read with the data, a feed is never silent, and a body is charged as it arrives |
 | [Going wide](going-wide.md) | Less work on the paths of HTTPS, single gets and the feed, and no new paths |
