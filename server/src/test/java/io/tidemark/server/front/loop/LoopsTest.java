@@ -9,7 +9,9 @@ import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.Server;
 import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.replica.flow.Gathering;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -56,7 +58,7 @@ class LoopsTest {
         Server.builder()
             .http(address)
             .workerGroup(loops, false)
-            .service("/", (_, _) -> HttpResponse.of(Thread.currentThread().getName()))
+            .service("/", (_, _) -> HttpResponse.of(Thread.currentThread().getName() + "\n"))
             .build()) {
       server.start().join();
       allowedNanos.set(1_000_000);
@@ -64,7 +66,7 @@ class LoopsTest {
 
       // Connections go to the loops in turn. A stall of this machine ends the beat for a while.
       for (int inARow = 0; inARow < 2 * COUNT; ) {
-        inARow = get(server.activeLocalPort()).endsWith(thread) ? inARow + 1 : 0;
+        inARow = get(server.activeLocalPort()).equals(thread) ? inARow + 1 : 0;
       }
       for (EventExecutor loop : loops) {
         assertThat(loop.schedule(() -> loop.inEventLoop(), 5, MILLISECONDS).get()).isTrue();
@@ -143,11 +145,15 @@ class LoopsTest {
         .collect(Collectors.toSet());
   }
 
+  /** The body's one line. The server would take three seconds to close the connection. */
   private static String get(int port) throws IOException {
     try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
       String request = "GET / HTTP/1.1\r\nHost: here\r\nConnection: close\r\n\r\n";
       socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
-      return new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII);
+      var reply =
+          new BufferedReader(
+              new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+      return reply.lines().dropWhile(line -> !line.isEmpty()).skip(1).findFirst().orElseThrow();
     }
   }
 }
