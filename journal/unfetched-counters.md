@@ -1,7 +1,7 @@
 # Counters that a run does not fetch, and why they do not change in place
 
 **Decided:** a leader keeps the counters that it wrote in its term, and a run does not fetch those. The window, snapshots and rollback stay as they were. Counters are not changed in place.
-**Still holds:** yes. The aim was 6 µs of a follower, and 0.8 of the leader's step. **Both were missed:** the follower gained about 1.4, and with [larger buffers](write-buffer-size.md) about 2.3 in a steady state. The step gained nothing.
+**Still holds:** yes. The aim was 6 µs of a follower, and 0.8 of the leader's step. **Both were missed:** the follower gained about 1.4 on the rig, and [larger buffers](write-buffer-size.md) 0.9 more in a replay. The step gained nothing.
 **Superseded by:** nothing.
 
 ## The problem
@@ -42,6 +42,7 @@ The stub had also dropped the last two rows, and its 22 µs were read at a highe
 
 `UnfetchedCountersTest` checks late runs, and the priors in the log, against a plain map. It caught five of seven bugs that were planted in the slots, and got a case for the other two. The simulator catches two more.
 It missed slots that outlive their term in 1,200 seeds, probably since one node seldom leads twice.
+`drill rollback` ran on three nodes that shared four cores, with no violation: 12,360 versions were undone in 5 ms. Those cores could not build up its usual 60,000.
 
 ## The gain
 
@@ -71,8 +72,9 @@ Builds took turns in one process on the same 1.6 million recorded runs. Like tur
 | Fetch the slots after each run is read, and not for 16 together | 2.38 | Dropped |
 | Groups of 40 runs | 2.24 | Within the noise |
 | A short way to read an unfetched counter, and to skip the search for missing ones | 2.25 | Within the noise |
+| Touch a proposal's bytes ahead, after another thread has written them | 2.22 against 2.14 | Dropped. These cores share one cache, so a machine with several may differ |
 
-Explaining a decline without streams, and decoding its bounds once, was not timed by itself. It had been 5% of the sequencer.
+In a real node's profile the slots are 16% of the sequencer. In `ExecutorBench`, finding counters in the window had been about 15%. Explaining a decline without streams, and decoding its bounds once, was not timed by itself. It had been 5% of the sequencer.
 
 **A mistake that cost 7%:** with compact headers a byte array's first element lies at 12, and not at 16. So each slot lay across two cache lines, and the prefetch took the wrong one.
 
