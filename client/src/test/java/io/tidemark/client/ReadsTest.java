@@ -339,7 +339,7 @@ class ReadsTest extends ClientFixture {
     n3.reply(n3.take(), Reply.newBuilder().setPin(PinReply.newBuilder().setPinId(7)));
     pinned.get();
 
-    var _ = client.writeAsync(put());
+    var filling = client.writeAsync(put());
     assertThat(n3.take().hasWrite()).isTrue();
     // The unanswered write is sent again if a busy machine delays the node's signs of life.
     Request next = n3.take();
@@ -347,6 +347,7 @@ class ReadsTest extends ClientFixture {
       next = n3.take();
     }
     assertThat(next.getPin().getPinId()).as("%s", next).isEqualTo(7);
+    assertThat(filling).as("the write that keeps the client full").isNotDone();
   }
 
   @Test

@@ -92,8 +92,15 @@ class LookUpTest extends LedgerFixture {
     var key = Origin.firstKeyAt(Keys.payments("a", "b"), 1);
     store.rows(Tables.PAYMENTS).put(key, new Encoder().finish(null));
 
-    assertRefused(
-        ErrorCode.TOO_OLD, A, Ledger.PAYMENT, new PaymentLookUp.Query(new TxId(1, 2), null, null));
+    var old = new PaymentLookUp.Query(new TxId(1, 2), null, null);
+    assertRefused(ErrorCode.TOO_OLD, A, Ledger.PAYMENT, old);
+
+    // The upgrade's first transaction marks where the earlier release's IDs end.
+    store.keepsDatesInOrder = true;
+    transfer(B, "b/1", "c/1", 10);
+    assertRefused(ErrorCode.TOO_OLD, A, Ledger.PAYMENT, old);
+    TxId later = store.version(Tables.PAYMENTS, store.rows(Tables.PAYMENTS).lastKey());
+    assertThat(find(A, later, null, null)).isEqualTo("no_such_payment");
     store.rows(Tables.PAYMENTS).remove(key);
   }
 

@@ -299,6 +299,9 @@ final class Chain {
     if (order.own() != folder.place() && order.places().contains(folder.place())) {
       folder.place().next = order.own();
     }
+    if (order.own() != folder.place()) {
+      givenUp.clear();
+    }
     order.own().isMarked = false;
     replaced.add(real);
     useFolder(new Folder(order.own(), null, order.folder().keys()));
@@ -306,7 +309,7 @@ final class Chain {
     oldFolders.removeIf(old -> old.place().chain().getLast().isLost());
     real = begin(order.own(), order.incarnation(), done.engine(), done.start());
     head = order.source().commit();
-    givenUp.clear();
+    givenUp.removeAll(head.history());
   }
 
   private Order anyOrder(boolean takesOver) {

@@ -1,5 +1,7 @@
 package io.tidemark.system.user;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -34,14 +36,30 @@ final class Example implements AutoCloseable {
   /** Gives it the payments with these numbers, of one cent each. */
   void send(int from, int to) {
     for (int number = from; number < to; number++) {
-      input.printf(
-          """
-          {"request_id": "%s-%d", "procedure": "ledger.transfer", "arguments": \
-          {"from": "gateway/%1$s", "to": "supplier/1", "amount": 1, "currency": "EUR"}}
-          """,
-          kind, number);
+      print("\"%s-%d\"".formatted(kind, number), "1");
     }
     input.flush();
+  }
+
+  /** Adds a payment to its input. The request ID and the amount are pasted in as JSON. */
+  void print(String requestId, String amount) {
+    input.printf(
+        """
+        {"request_id": %s, "procedure": "ledger.transfer", "arguments": \
+        {"from": "gateway/%s", "to": "supplier/1", "amount": %s, "currency": "EUR"}}
+        """,
+        requestId, kind, amount);
+  }
+
+  /** Runs it again on one payment, and returns what it has printed once it has failed. */
+  String failAgainOn(String requestId, String amount) throws IOException {
+    try (Example again = again()) {
+      again.print(requestId, amount);
+      again.input.close();
+      Shell.Result result = again.job.finish();
+      assertThat(result.exitCode()).as(result.output()).isOne();
+      return result.output();
+    }
   }
 
   void awaitPaid(int number) {

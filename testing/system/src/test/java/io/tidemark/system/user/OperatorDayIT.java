@@ -462,8 +462,15 @@ class OperatorDayIT {
           for (Example example : both) {
             try (Example again = example.again()) {
               again.send(0, each + 1);
-              assertThat(again.finish()).contains("reconciled 1 payments");
+              again.print("\"large-%d\"".formatted(both.indexOf(example)), "1000000");
+              assertThat(again.finish())
+                  .containsPattern("\"large-\\d\" \\S+ insufficient_funds")
+                  .contains("reconciled 1 payments");
             }
+            assertThat(example.failAgainOn("17", "1")).contains("was not sent");
+            assertThat(example.failAgainOn("\"cut", "1")).contains("was not sent");
+            assertThat(example.failAgainOn("\"twice\"", "1, \"amount\": 2"))
+                .contains("BAD_REQUEST", "Duplicate field 'amount'");
           }
         }
       }
