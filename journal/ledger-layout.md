@@ -43,3 +43,7 @@ From [ledger.md](../docs/ledger.md), "Tables":
 
 - Counters are 8 bytes, big-endian. Other values start with a format byte: 4 if they have a reference, else 2 in records and pages, 3 in a hold with a controller, and otherwise 1. `Tables.decode` and `tidemark scan` read them.
 - Rows of 0.1.0 have format 1. In place of the place, their keys have the time (6 bytes), the sender unless it is the first bank, a slash and the request ID.
+
+From [ledger.md](../docs/ledger.md), "What an audit proves":
+
+- `ledger audit --full` compares 64-bit weighted sums, so it names no account.
