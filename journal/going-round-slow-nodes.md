@@ -54,3 +54,46 @@ The leader goes at 45% of the last 0.16 s, unless most followers are slow too. T
 
 Two smaller rules were added for what seven machines had shown. Neither case was reproduced. A follower whose engine fell behind counts as slow for 16 s, since under an import the engines do so by turns.
 A member that gives up the lead for its distance reports no less than that distance for a minute, since round trips that were measured under load shrink again.
+
+The simulator's relays already went round a rationed node, but for one case. With the new rule, the longest wait for a majority behind a rationed hub fell from 24 ms to 13.
+
+## Figures
+
+`drill grey --full --cores 3 --rate 12000` on a 32-core virtual machine, with seeds 1 and 2. Its round trips are 80, 90 and 130 ms. Each figure is one run's p99 in ms, old and new in turn, and no run had a wrong answer.
+The drill's usual 30,000 a second was not tried on three cores a node. Seven nodes on six shared cores collapse at 2,000.
+
+| Fault | Figure | 0.4.0's rules | The one measure |
+| --- | --- | --- | --- |
+| None | Writes' excess | 49, 93 | 27, 92 |
+| A starved follower | Writes' excess | 25, 140 | 50, 141 |
+| | Events | **5,079, 4,686** | **131, 299** |
+| A starved leader | Writes' excess | **3,197, 3,170** | **1,314, 986** |
+| | Their median | 726, 910 | 24, 16 |
+| | `recovery_s` | 1.44, 1.15 | 0.08, 0.01 |
+
+So 0.4.0 already moved the writes off a starved follower, and only its events suffered. The lead moved once for the starved leader, and never for the follower.
+
+A trace then showed the backlog standing in the followers' queues for up to 2 s after the hand-over, partly at the gate for races, whose window the sick leader had narrowed.
+That gate and the one for floods are now open while an election's backlog drains. These runs are of an hour's later code, the lone follower's cure included, on a host that withheld 2 to 5% of the time.
+
+| A starved leader | The gates as before | Open |
+| --- | --- | --- |
+| Writes' excess | 778, 526 | **469, 452** |
+| Events | 1,565, 231 | 299, 140 |
+
+In the run with 778 the lead also moved once during the warm-up, for pauses. Whether the host or the node's own start on three cores caused them is not known.
+
+### The roofline
+
+**The aim of 200 ms for a starved leader is missed, and a hand-over cannot reach it on these links.** It takes 0.17 s to be sure, in which the leader falls 0.11 s behind. Committing what is pending and electing the successor take a round trip each: 186 to 230 ms were measured.
+A western node then needs 130 ms to hear of the new term and send its writes again. That is about 450 ms for 5% of the fault's writes. On the reference links the same sum is about 230.
+
+Letting a new leader sequence before its first lease would not help: far nodes' proposals arrive no sooner than that lease. What could is to have proposers send to the successor as soon as the hand-over begins.
+
+## Open
+
+- **A silent leader may recover more slowly than before, or the host may have been to blame.** `drill failover --cores 3 --rate 40000` gave 0.4.0's rules gaps of 0.29 to 0.48 s and recoveries of 1.1 to 1.6 s, on a quiet host. The new code had the same gaps and recoveries of 2.8 to 7.2 s, on one that withheld 6% of the time.
+  Two more runs of it hit their time limits, one on a host that withheld a quarter. Run both in turn. In that run about a sixth of the clients moved to the leader in four seconds, which is the first suspect.
+- Nothing was run at 90,000 a second, on separate machines, with cold caches, under an overload with clients that choose their nodes, or through an import.
+- Two non-voters in the busiest region were not measured, as the lab cannot start one. By arithmetic on 0.4.0, half of an eastern follower's time goes to its own clients, so halving those would add a third to its capacity.
+- A feed over HTTPS, or through a client that is limited to one node, stays where it is. The rig's banks are such clients, so its measured follower keeps them.

@@ -37,6 +37,14 @@ final class ElectionBacklog {
   }
 
   /**
+   * Whether a new leader is working it off. What a node has learnt of how much one identity may
+   * have under way then stems from a sick leader, or from the backlog itself.
+   */
+  boolean isDraining(long nowNanos) {
+    return on && nowNanos - electedNanos < LONGEST_NANOS;
+  }
+
+  /**
    * The part of its credit that this node uses. The leader grants every node the same, so one with
    * a short backlog holds back, and the leader's time goes to the oldest writes of the cluster.
    */

@@ -327,7 +327,7 @@ final class WriteQueue {
     if (share.running >= 2 * (executors - running.size()) || !runsInTheWay(next).isEmpty()) {
       return Gate.EXECUTOR_SHARE;
     }
-    if (!share.raceWindow.admits(share.unanswered)) {
+    if (!share.raceWindow.admits(share.unanswered) && !electionBacklog.isDraining(nowNanos)) {
       return Gate.RACES;
     }
     if (share.resultBytes + share.results.weightBytes()
@@ -367,7 +367,8 @@ final class WriteQueue {
    */
   private boolean isFlooding(Share share) {
     return share.underWay >= Math.max(share.allowance, (underWay - share.underWay) * 5L / 4)
-        && nowNanos < sharedUntilNanos;
+        && nowNanos < sharedUntilNanos
+        && !electionBacklog.isDraining(nowNanos);
   }
 
   /**

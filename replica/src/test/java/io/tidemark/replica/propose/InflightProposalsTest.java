@@ -40,7 +40,8 @@ class InflightProposalsTest {
       new ReplicaStatus(
           1, "leader", false, true, HEAD, HEAD, TermHistory.EMPTY.with(1, 1), HEAD, 1);
   private final LeaderContact contact = new LeaderContact(replicaStatus);
-  private final WriteQueue writeQueue = new WriteQueue(8, new ElectionBacklog());
+  private final ElectionBacklog backlog = new ElectionBacklog();
+  private final WriteQueue writeQueue = new WriteQueue(8, backlog);
   private final List<Proposal> sent = new ArrayList<>();
   private final InflightProposals inflight =
       new InflightProposals(7, contact, writeQueue, new Replies(contact, writeQueue), sent::add);
@@ -157,5 +158,27 @@ class InflightProposalsTest {
     answerWith(10);
 
     assertThat(propose()).isGreaterThan(100);
+  }
+
+  @Test
+  void aWindowThatASickLeaderNarrowedDoesNotHoldTheBacklogBackFromItsSuccessor() {
+    long second = 1_000_000_000;
+    Share share = queue("bank", 100, false);
+    for (int i = 0; i < 256; i++) {
+      share.raceWindow.onRunByLeader(1, 100, second, 1_000_000, i * 1_000_000L);
+    }
+    backlog.onNewLeader(0);
+    writeQueue.beginTerm();
+    for (int i = 0; i < 50; i++) {
+      var _ = writeQueue.start(second);
+    }
+    assertThat(writeQueue.underWay()).isLessThan(10);
+
+    backlog.onNewLeader(second);
+    for (int i = 0; i < 50; i++) {
+      assertThat(writeQueue.start(second)).isNotNull();
+    }
+
+    assertThat(writeQueue.start(4 * second)).as("a backlog that lasts is a crowd").isNull();
   }
 }
