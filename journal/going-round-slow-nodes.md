@@ -93,7 +93,7 @@ Letting a new leader sequence before its first lease would not help: far nodes' 
 ## Open
 
 - **A silent leader may recover more slowly than before, or the host may have been to blame.** `drill failover --cores 3 --rate 40000` gave 0.4.0's rules gaps of 0.29 to 0.48 s and recoveries of 1.1 to 1.6 s, on a quiet host. The new code had the same gaps and recoveries of 2.8 to 7.2 s, on one that withheld 6% of the time.
-  Two more runs of it hit their time limits, one on a host that withheld a quarter. Run both in turn. In that run about a sixth of the clients moved to the leader in four seconds, which is the first suspect.
+  Two more runs of it hit their time limits, one on a host that withheld a quarter. Run both in turn. In that run about a sixth of the clients moved to the leader in four seconds, which is the first suspect: in all these runs a node on three cores believed that it had eight, so the leader always seemed to have room. `--cores` now tells it the truth, and has not been timed since.
 - Nothing was run at 90,000 a second, on separate machines, with cold caches, under an overload with clients that choose their nodes, or through an import.
 - Two non-voters in the busiest region were not measured, as the lab cannot start one. By arithmetic on 0.4.0, half of an eastern follower's time goes to its own clients, so halving those would add a third to its capacity.
 - A feed over HTTPS, or through a client that is limited to one node, stays where it is. The rig's banks are such clients, so its measured follower keeps them.

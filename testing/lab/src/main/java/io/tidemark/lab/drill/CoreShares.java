@@ -34,6 +34,8 @@ final class CoreShares {
               .formatted(settings.voters(), settings.coresEach(), dealt + 1, all.count()));
     }
     options.cores(new CoreShares(all, settings.coresEach())::of);
+    // A node that believed in more cores would tell its clients that it has room.
+    options.jvmOption("-XX:ActiveProcessorCount=" + settings.coresEach());
     all.part((int) dealt, all.count()).confineThisProcess();
     return all::confineThisProcess;
   }
