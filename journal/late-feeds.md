@@ -29,6 +29,8 @@ These are single runs on four cores of a busy machine. One pass over that log, w
 **I wrongly took the first change for the cure.** It passed my own run, in which all feeds had fallen off together. On the rig at 105,000 a second, events were then 72 s late, and `auditor` took 11 µs of the follower's 46.
 The second change looked right on paper, and only the test with scattered feeds showed the third cause.
 
+With all three, the rig at 130,000 a second had events 340 ms late at p99, on a follower that was past its capacity. Its writes' own excess was 569.
+
 ## Not built
 
 | Option | Why not |

@@ -67,7 +67,7 @@ On machines with a disk each, the limit is elsewhere: the leader's `core` took 2
 
 ## `--vary` and `contended`
 
-Two seeds were run on the rig, and both were limited first by [lost packets](lossy-links.md). After that they are limited by the follower's cores during a pulse: 54,000 a second in pulses of 1.84, at 55 µs, need 4.5 of its 5.
+Two seeds were run on the rig, and both were limited first by [lost packets](lossy-links.md). Next come the follower's cores during a pulse: 54,000 a second in pulses of 1.84, at 55 µs, need 4.5 of its 5.
 No one part stands out. For seed 165803947 the follower's µs were executors 15, the client port 10, `core` 9, flushes 8, the drain 4 and readers 1.5.
 
 | Change | Samples before and after, in one pair at 9,000 a second with many revisions and statements | µs a write |
@@ -84,3 +84,22 @@ Leads that are left, each worth 1 to 3% of such a follower:
 - A rerun scans and fingerprints its arguments again, which is 7% of the row.
 - Packing proposals is 13% of a far follower's executors.
 - The leader keeps no record of what a follower's run has read, so it fetches a loser's quiet keys cold.
+
+## Against 0.4.0, on whole nodes
+
+These are single runs in turn on a quiet 32-core machine, of 8 to 10 s after 20 s of warm-up, at `50ed2029`. No capacity was searched for. None found a violation.
+
+| Run | Release and rate | Excess p50; p99, ms | The stand-ins' p99 | µs on the leader; the follower |
+| --- | --- | --- | --- | --- |
+| `rig --vary --seed 165803947` | 0.4.0 at 40,000 | 13.7; 79 | 89 | 54; 53 |
+| | Now, at 54,000 | 10.3; 88 | 108, so it just failed | 48; 46 |
+| `rig --full` | 0.4.0 at 80,000 | It did not finish within the 75 s allowed | | |
+| | Now, at 130,000 | 39; 569, and events 340 at p99 | 122 | 25; 36 |
+| `contended --seed 5533` at 20,000 | 0.4.0 | 9.2; 27 | | 89; 96 |
+| | Now | 9.1; 36 | | **99; 105** |
+
+**None of these meets its aim,** which was 1.5 times the capacity, and 0.8 times the processor time under `contended`.
+
+- **`--vary`** gains about 1.3 times on that seed. The follower was only half busy, and the `commit` stage still had a p99 of 98 ms over its 54. So the lossy links still end it, and no longer the cores in a pulse.
+- **`--full`** had the follower 90% busy. `feed` took 3.6 µs, `tail` 0.7, `archive` 0.8, and the collector 2.4 against the leader's 0.6. I had guessed 0.4 for the collector. The tail keeps a dozen objects for each event through 16 spans, so letting spans go once all readers have passed them is the first thing to try.
+- **`contended` has become dearer** at this rate. The leader's packer went from 2.2 to 11.1 µs, and spared `core` only 2.7. The follower's client port went from 20.5 to 23.1, and its compiler from 11 to 14.
