@@ -62,3 +62,9 @@ The target was 15,000, and the hope 50,000, which Python misses. Against a stub 
 - A program behind it is not told of a restore, other than by `LOST` on a cursor or one read. The gateway prints the break.
 - The outside check covers the lists on nodes, but not the gateway.
 - `events/page` opens a new stream for each page. Keeping the last one open would spare a node a search of its log.
+
+## Lists that filled the heap
+
+An independent tester (a model) kept 400 lists of 10,000 short calls in flight. Each was admitted by its text's size, and then became 10,000 objects, most only to be refused one by one. The leader held 870 MB of them, stalled for memory, and lost the lead in four runs of four.
+
+A list is now charged 1 KiB for each call once the calls are counted, and is refused whole if that has no room. In one run of the same flood the lead stayed, and another bank's longest wait on that node was 1.3 s where it had been 3. The collector still stalled 39 times, as the refused bodies alone were 170 MB of garbage a second.

@@ -125,7 +125,8 @@ final class Gateway implements AutoCloseable {
               send(json.mayQuoteArguments() ? quotedArguments().unquote(request) : request, lease)
                   .thenApplyAsync(json::respond, context.eventLoop()));
       case WriteRequest _ -> {
-        CallList calls = json.calls(Gateway::quotedArguments);
+        CallList calls =
+            json.calls(count -> lease.take((long) CALL_BYTES * count), Gateway::quotedArguments);
         yield HttpResponse.of(
             send(calls, lease)
                 .thenApplyAsync(_ -> json.respond(calls.replies().all()), context.eventLoop()));
@@ -153,7 +154,7 @@ final class Gateway implements AutoCloseable {
 
   /** Completes once each call has its reply. */
   private CompletableFuture<?> send(CallList calls, Room.Lease lease) {
-    lease.take((long) CALL_BYTES * calls.requests().size() + calls.replies().heldBytes());
+    lease.take(calls.replies().heldBytes());
     CompletableFuture<?>[] answers = new CompletableFuture<?>[calls.requests().size()];
     for (int i = 0; i < answers.length; i++) {
       long tag = calls.requests().get(i).getTag();

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -26,13 +27,16 @@ public record CallList(List<Request> requests, ManyReplies replies) {
   private static final Set<String> FIELDS = Set.of("request_id", "procedure", "arguments");
 
   /**
-   * Throws only if the body is no list of calls, or too long a one.
+   * Throws only if the body is no list of calls, is too long a one, or is not admitted.
    *
    * @param common what the request's headers say of all its calls
+   * @param admit is given the number of calls before any is read, and may refuse them all
    * @param prepare is applied to each call, and may refuse it
    */
-  static CallList read(ByteString body, WriteRequest common, UnaryOperator<Request> prepare) {
+  static CallList read(
+      ByteString body, WriteRequest common, IntConsumer admit, UnaryOperator<Request> prepare) {
     List<ByteString> calls = split(body);
+    admit.accept(calls.size());
     var replies = new ManyReplies(calls.size());
     List<Request> requests = new ArrayList<>(calls.size());
     for (int place = 0; place < calls.size(); place++) {

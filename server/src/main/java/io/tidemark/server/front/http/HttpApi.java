@@ -12,6 +12,7 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.front.admission.FairPool;
 import io.tidemark.server.front.heads.HeadHeaders;
 import io.tidemark.server.front.operation.Operations;
@@ -31,12 +32,17 @@ import io.tidemark.wire.v1.WriteRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 
 /** The HTTPS service. */
 public final class HttpApi implements HttpService, CallInterceptor.Protocol {
   static final MediaType JSON_LINES = MediaType.create("application", "x-ndjson");
+
+  /** What a call of a list takes as objects, with its reply. Its text may be a tenth of that. */
+  private static final long LISTED_CALL_BYTES = 1024;
 
   private final Operations operations;
   private final ReplicaService replica;
@@ -157,20 +163,27 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
             task.run();
           }
         };
+    FairBudget.Share buffers = callContext.caller().account().bufferBytes();
+    var charged = new AtomicLong();
+    IntConsumer admit =
+        count -> {
+          if (!buffers.tryTake(count * LISTED_CALL_BYTES)) {
+            throw TidemarkException.overloaded(
+                "this identity has more calls in lists than its share of the node; none of these has run",
+                Duration.ofMillis(500));
+          }
+          charged.set(count * LISTED_CALL_BYTES);
+        };
     return HttpResponse.of(
-        CompletableFuture.supplyAsync(
-                () -> {
-                  callContext.requireRoom(); // A short body can earn a long reply.
-                  return json.calls(this::quotedArguments);
-                },
-                unlessBehind)
+        CompletableFuture.supplyAsync(() -> json.calls(admit, this::quotedArguments), unlessBehind)
             .thenComposeAsync(
                 calls -> {
                   callContext.holdOutput(calls.replies().heldBytes());
                   return heads.run(calls.requests(), calls.replies(), operations::handle);
                 },
                 context.eventLoop())
-            .thenApplyAsync(json::respond, inAnyCase));
+            .thenApplyAsync(json::respond, inAnyCase)
+            .whenComplete((_, _) -> buffers.release(charged.get())));
   }
 
   private static <T> Source<T> asked(JsonRequest json, Source<T> pages, Predicate<T> hasNews) {

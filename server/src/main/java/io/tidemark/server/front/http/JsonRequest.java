@@ -21,6 +21,7 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.WriteRequest;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -65,10 +66,10 @@ public final class JsonRequest {
             || request.getWrite().hasCall());
   }
 
-  /** Reads a list of calls, which can take some milliseconds. Throws if the body is none. */
-  public CallList calls(Supplier<QuotedArguments> quoted) {
+  /** Reads a list of calls, which can take some milliseconds. See {@link CallList#read}. */
+  public CallList calls(IntConsumer admit, Supplier<QuotedArguments> quoted) {
     UnaryOperator<Request> prepare = quotesNumbers ? quoted.get()::unquote : request -> request;
-    return CallList.read(body, (WriteRequest) message, prepare);
+    return CallList.read(body, (WriteRequest) message, admit, prepare);
   }
 
   /** Whether it asks for the next page of a stream, and not for the stream. */

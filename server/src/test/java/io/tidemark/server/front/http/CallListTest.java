@@ -33,7 +33,7 @@ class CallListTest {
   }
 
   private static CallList read(ByteString body) {
-    return CallList.read(body, WriteRequest.getDefaultInstance(), request -> request);
+    return CallList.read(body, WriteRequest.getDefaultInstance(), _ -> {}, request -> request);
   }
 
   @Property(tries = 300)

@@ -19,7 +19,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -71,8 +73,35 @@ class RudeClientsIT {
 
     send(socket, (head("POST /v1/calls", body.length()) + body).repeat(30));
 
-    await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) > 16 << 20);
+    // The charge for reading the lists is over sooner.
+    await()
+        .during(Duration.ofSeconds(2))
+        .atMost(PATIENCE)
+        .until(() -> rig.bufferBytes(node) > 16 << 20);
     socket.close();
+    await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) < 1 << 20);
+  }
+
+  @Test
+  void aListIsChargedForItsCallsAndNotForItsShortText() throws Exception {
+    String call = "{\"request_id\": \"1\", \"procedure\": \"x\"}";
+    String body = "{\"calls\": [" + (call + ",").repeat(Limits.REQUEST_CALLS - 1) + call + "]}";
+    Https bank = rig.https(node, rig.member("terse"));
+    var isSeen = new AtomicBoolean();
+
+    try (var thread = Executors.newVirtualThreadPerTaskExecutor()) {
+      thread.execute(
+          () -> {
+            while (!isSeen.get()) {
+              bank.post("/v1/calls", body).ok();
+            }
+          });
+      try {
+        await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) > 9 << 20);
+      } finally {
+        isSeen.set(true);
+      }
+    }
     await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) < 1 << 20);
   }
 
