@@ -1,6 +1,6 @@
 # From a proposal to its commit, at the peak
 
-**Decided:** the packer takes entries from 16 KiB at any load. A leader tells a new watermark before it makes the next entry. A stream whose pace holds bytes back is passed over. Entries stay as far apart as they were, at Zstandard's level 1.
+**Decided:** the packer takes entries of 48 transactions or more at any load. A leader tells a new watermark before it makes the next entry. A stream whose pace holds bytes back is passed over. Entries stay as far apart as they were, at Zstandard's level 1.
 **Still holds:** yes.
 
 ## The problem
@@ -64,7 +64,10 @@ The first two apply to any release that is measured. **The third is a gain only 
 | | Busy, seven nodes at 40,000 | 0.27, and 0.17 for an entry | 0.18, and 0.25 for an entry |
 
 0.4.0 took its packer above 92% and dropped it below 68%, so at 90,000 it did both all the time, and was no better than without (4.41).
-Load cannot tell 40,000 from 90,000, since a thread that every message wakes is 80% busy at both. The size of an entry can. So entries from 16 KiB go to the packer, which is most of them at 90,000 and the lesser part at 40,000. **That rule was not timed as such,** only the packer always on.
+Load cannot tell 40,000 from 90,000, since a thread that every message wakes is 80% busy at both. The size of an entry can. So entries of 48 transactions or more go to the packer, which is most of them at 90,000 and few at 40,000. **That rule was not timed as such,** only the packer always on.
+
+**The first rule went by bytes,** from 16 KiB. `contended` at 20,000 a second has such entries with few transactions, and in one pair against 0.4.0 its leader's packer went from 2.2 to 11.1 µs, while `core` fell only from 39.9 to 37.2.
+Counting transactions should undo most of that, and **has not been timed there.**
 
 Telling first pays only while steps are long. It costs a step that makes no entry, and never two in a row.
 
@@ -127,6 +130,6 @@ A follower's `core` and its relief are applying 39%, Zstandard 17%, TLS and rece
 Leads:
 
 - The log's writer could step the replica itself after a sync, and save a wake-up.
-- `Staffing.WITH_PACKER` now adds only entries of 8 to 16 KiB and the expanding of large proposals. It may no longer be worth a state.
+- `Staffing.WITH_PACKER` now adds little for small transactions. It may no longer be worth a state.
 - Above 128 MB a second before compression, about 260,000 payments, entries go through hubs, which loads the follower beside the leader.
 - A voter with a real disk has not been traced at 90,000 a second. On seven nodes at 40,000 its stage took 0.75 to 1.1 ms.

@@ -44,10 +44,12 @@ public final class ConsensusLanes {
 
   private void encode(Route route, Message.Bulk message, Consumer<byte[]> sender) {
     long bytes = 0;
+    long transactions = 0;
     for (LogEntry entry : message.entries()) {
       bytes += entry.payload().length;
+      transactions += entry.count();
     }
-    peers.packer().pack(bytes, () -> sender.accept(frameOf(route, message)));
+    peers.packer().pack(bytes, transactions, () -> sender.accept(frameOf(route, message)));
   }
 
   private static byte[] frameOf(Route route, Message.Bulk message) {

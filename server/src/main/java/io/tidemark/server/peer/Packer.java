@@ -7,17 +7,17 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Decides where messages are compressed and expanded. Waking another thread costs more than a small
  * message does, so the core thread does those itself. The {@code peer-packer} thread takes large
- * ones, and those in between while the core is nearly full.
+ * ones, and those in between while the core is nearly full or entries hold many transactions.
  */
 final class Packer {
-  /**
-   * Acknowledgements and proposals would wait longer behind so many bytes of entries than those
-   * wait for another thread. See journal/commit-path.md.
-   */
-  private static final int LARGE_PLAIN_BYTES = 16 << 10;
+  /** Compressing this much takes about half a millisecond. */
+  private static final int LARGE_BYTES = 256 << 10;
 
-  /** Expanding this much takes about half a millisecond. */
-  private static final int LARGE_PACKED_BYTES = 256 << 10;
+  /**
+   * Sequencing so many has already kept acknowledgements and proposals waiting, so the core does
+   * not pack them too. See journal/commit-path.md.
+   */
+  private static final int MANY_TRANSACTIONS = 48;
 
   // Handing over less than these would cost the core as much as the work itself.
   private static final int SMALL_PLAIN_BYTES = 8 << 10;
@@ -42,8 +42,9 @@ final class Packer {
   }
 
   /** Runs work that compresses so many bytes and sends them, now or on the other thread. */
-  void pack(long bytes, Runnable work) {
-    if (bytes < (core.needsPacker() ? SMALL_PLAIN_BYTES : LARGE_PLAIN_BYTES)) {
+  void pack(long bytes, long transactions, Runnable work) {
+    boolean isSpared = transactions >= MANY_TRANSACTIONS || core.needsPacker();
+    if (bytes < (isSpared ? SMALL_PLAIN_BYTES : LARGE_BYTES)) {
       work.run();
     } else {
       helper.execute(work);
@@ -54,7 +55,7 @@ final class Packer {
   void unpack(Connection from, int bytes, Unpacking work) throws IOException {
     // A commit waits for entries, and expanding them is a tenth of a follower's work on them.
     boolean isSpared = from.lane() != Lane.BULK && core.needsPacker();
-    if (bytes < (isSpared ? SMALL_PACKED_BYTES : LARGE_PACKED_BYTES)) {
+    if (bytes < (isSpared ? SMALL_PACKED_BYTES : LARGE_BYTES)) {
       work.run();
       return;
     }

@@ -12,16 +12,17 @@ class PackerTest {
   @AutoClose private final PeerLoop core = new PeerLoop(NioIoHandler.newFactory());
 
   @Test
-  void aCoreWithTimeToSparePacksSmallEntriesAndHandsOverThoseOfAPeak() {
+  void aCoreWithTimeToSpareHandsOverOnlyLargeEntriesAndThoseOfManyTransactions() {
     List<Runnable> handedOver = new ArrayList<>();
     List<String> packed = new ArrayList<>();
     var packer = new Packer(core, handedOver::add);
 
-    packer.pack(40_000, () -> packed.add("large"));
-    packer.pack(10_000, () -> packed.add("small"));
+    packer.pack(40_000, 80, () -> packed.add("many"));
+    packer.pack(1 << 20, 1, () -> packed.add("large"));
+    packer.pack(40_000, 20, () -> packed.add("few"));
 
-    assertThat(packed).containsExactly("small");
+    assertThat(packed).containsExactly("few");
     handedOver.forEach(Runnable::run);
-    assertThat(packed).containsExactly("small", "large");
+    assertThat(packed).containsExactly("few", "many", "large");
   }
 }
