@@ -207,6 +207,23 @@ class SchedulingTest {
   }
 
   @Test
+  void aBacklogSparesAnIdleLeaderWhileItsNeighbourCanTakeIt() {
+    for (Node node : near) {
+      node.serviceNanos = MILLISECONDS.toNanos(1);
+      node.windowBytes = 100_000;
+      node.timesWrites = true;
+      node.reportLoad(60);
+    }
+    far.reportWait(20_000);
+    warmUp(cluster.client());
+
+    var _ = offer(4, 1500);
+
+    assertThat(far.requests).isNotEmpty();
+    assertThat(leader.requests).isEmpty();
+  }
+
+  @Test
   void aNodeThatCannotKeepUpIsNotGivenALongQueueThoughItGrantsCredit() {
     warmUp(cluster.client());
     spare.kill();

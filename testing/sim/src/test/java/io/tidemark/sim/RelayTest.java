@@ -202,27 +202,38 @@ class RelayTest {
   @Test
   void aVoterWithNoNeighbourGetsTwoCopiesWhileItsLinkLosesPackets() {
     Figures calm = measure("lone voters, calm", THREE_FAR_APART, _ -> {});
-    Figures lossy = measure("lone voters, 3% of messages stall", THREE_FAR_APART, afterLosses());
+    Figures lossy =
+        measure("lone voters, 3% of messages stall", THREE_FAR_APART, afterLosses(0.03));
 
     assertThat(calm.copies()).isEqualTo(2);
     assertThat(lossy.copies()).isBetween(2.9, 3.1);
     assertThat(lossy.median()).isLessThan(40 + 5);
   }
 
-  @Test
-  void secondCopiesEndWhenTheLinkHasAQueue() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 0.03})
+  void secondCopiesEndWhenTheLinkHasAQueue(double loss) {
     Figures figures =
         measure(
             "lone voters, lossy and then slow",
             THREE_FAR_APART,
-            afterLosses().andThen(onLongLinks(link -> link.throttle(130_000))));
+            afterLosses(loss).andThen(onLongLinks(link -> link.throttle(130_000))));
 
-    assertThat(figures.copies()).isLessThan(2.5);
+    assertThat(figures.copies()).isLessThan(2.3);
+  }
+
+  @Test
+  void secondCopiesShortenTheSlowestCommitsWhenLossesAreRare() {
+    Figures lossy =
+        measure("lone voters, 1% of messages stall", THREE_FAR_APART, afterLosses(0.01));
+
+    assertThat(lossy.copies()).isBetween(2.9, 3.1);
+    assertThat(lossy.p99()).isLessThan(40 + 45);
   }
 
   /** The links go on losing packets, and the leader has had time to notice. */
-  private static Consumer<Scenario> afterLosses() {
-    return onLongLinks(link -> link.losePackets(0.03))
+  private static Consumer<Scenario> afterLosses(double share) {
+    return onLongLinks(link -> link.losePackets(share))
         .andThen(s -> run(s, s.leader(), SPARSE, ofSeconds(2)));
   }
 
