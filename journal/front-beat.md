@@ -1,8 +1,8 @@
 # One thread and a beat for the client port
 
 **Decided:** while writes stream in, one thread runs all of the client port's event loops and reads their sockets about once a millisecond. Remembered keys and `APPEND` tables get Bloom filters.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** yes, but for the length of the beat.
+**Superseded by:** [beats that follow the load](stretched-beats.md), in part.
 
 ## The problem
 
