@@ -30,14 +30,6 @@ public final class Priorities {
 
   private static final int FOREMOST_NICENESS = -10;
 
-  /**
-   * The background threads that have no lower priority of their own. While they fill the cores, an
-   * equal share is less than the client port needs (journal/stretched-beats.md).
-   */
-  private static final List<String> STORING = List.of("drain", "flush");
-
-  private static final int STORING_NICENESS = 5;
-
   private static final Duration PERIOD = Duration.ofMillis(250);
 
   /** Below this share of its cores, a thread that wakes finds a free core anyway. */
@@ -53,7 +45,6 @@ public final class Priorities {
 
   private int periodsWanted;
   private int periodsBarred;
-  private int periodsLevel;
 
   Priorities() {}
 
@@ -65,25 +56,18 @@ public final class Priorities {
   /** Takes one period's usage, and says whether to use the class in the next. */
   boolean choose(CoreUsage usage, boolean drainIsBehind) {
     long all = usage.all();
-    boolean needsShare =
-        drainIsBehind || 100 * (usage.busy() - usage.own()) > MOST_FOREIGN_PERCENT * all;
-    boolean isRisky = needsShare || 100 * usage.idle() < LEAST_IDLE_PERCENT * all;
+    boolean isRisky =
+        100 * usage.idle() < LEAST_IDLE_PERCENT * all
+            || 100 * (usage.busy() - usage.own()) > MOST_FOREIGN_PERCENT * all;
     periodsWanted = isBusy(usage) ? STEADY_PERIODS : Math.max(0, periodsWanted - 1);
-    periodsBarred = isRisky ? STEADY_PERIODS : Math.max(0, periodsBarred - 1);
-    periodsLevel = needsShare ? STEADY_PERIODS : Math.max(0, periodsLevel - 1);
+    periodsBarred = isRisky || drainIsBehind ? STEADY_PERIODS : Math.max(0, periodsBarred - 1);
     return periodsWanted > 0 && periodsBarred == 0;
-  }
-
-  /** That of the drain and the flushes in the next period, which counts outside the idle class. */
-  int storingNiceness() {
-    return periodsWanted > 0 && periodsLevel == 0 ? STORING_NICENESS : 0;
   }
 
   private static void run(LongSupplier processNanos, BooleanSupplier drainIsBehind) {
     var rule = new Priorities();
     boolean inUse = false;
     boolean isRaised = false;
-    int niceness = 0;
     try {
       CoreUsage before = CoreUsage.read(processNanos.getAsLong());
       if (!Scheduler.mayLeaveIdleClass()) {
@@ -99,10 +83,6 @@ public final class Priorities {
           isRaised = true;
           FOREMOST.forEach(name -> Scheduler.setNiceness(name, FOREMOST_NICENESS));
         }
-        if (rule.storingNiceness() != niceness) {
-          niceness = rule.storingNiceness();
-          STORING.forEach(name -> Scheduler.setNiceness(name, rule.storingNiceness()));
-        }
         before = now;
         // A new thread inherits the class of the one that made it, so all are looked at again.
         if (wanted != inUse || (inUse && period % STEADY_PERIODS == 0)) {
@@ -112,9 +92,6 @@ public final class Priorities {
       }
     } catch (IOException _) {
       // This is not Linux, or the process has run out of files.
-      if (niceness != 0) {
-        STORING.forEach(name -> Scheduler.setNiceness(name, 0));
-      }
       if (inUse) {
         Scheduler.setIdleClass(_ -> false);
       }

@@ -16,24 +16,6 @@ class PrioritiesTest {
   }
 
   @Test
-  void onFullCoresTheDrainYieldsUntilItIsBehindOrOthersTakeThem() {
-    var full = new CoreUsage(95, 99, 1, 0);
-    var fresh = new Priorities();
-    assertThat(fresh.choose(full, false)).isFalse();
-    assertThat(fresh.storingNiceness()).isPositive();
-
-    var _ = fresh.choose(full, true);
-    assertThat(fresh.storingNiceness()).isZero();
-    for (int period = 0; period < 20; period++) {
-      var _ = fresh.choose(full, false);
-    }
-    assertThat(fresh.storingNiceness()).isPositive();
-
-    var _ = fresh.choose(new CoreUsage(50, 99, 1, 0), false);
-    assertThat(fresh.storingNiceness()).isZero();
-  }
-
-  @Test
   void aQuietNodeKeepsItsThreadsInTheUsualClass() {
     assertThat(choices(new CoreUsage(10, 12, 88, 0), 20)).containsOnly(false);
   }
