@@ -45,6 +45,18 @@ Two more things took turns in that run, and gained nothing:
 | The client adds a thread after 0.3 or 0.1 ms, in place of 1 | Its two stages 0.57 ms to 0.58 and 0.52; the driver 44.9 µs to 46.0 and 49.9; the whole excess 5.99 to 6.20 and 6.40 |
 | A second executor after 0.3 ms, in place of 2 | The wait for a batch 0.20; 2.9 to 0.18; 2.1 ms, and the whole 6.24; 18.4 to 6.17; 19.0 |
 
+### As built
+
+A later run on the rig, with that day's other changes, and 12 s of each variant. Its whole excess was 5.2; 16.3 ms.
+
+| Variant | Excess from the call | The stages above, summed | The port; the follower, µs |
+| --- | --- | --- | --- |
+| A beat of 1 ms | 5.54; 19.0 | 1.84 | 6.9; 26.9 |
+| **Eight writes** | **5.13; 14.6** | 1.47 | 7.1; 28.9 |
+| No beat once the thread rests under 45% of the time, while cores are to spare | 4.67; 14.8 | 1.21 | 9.5; 31.2 |
+
+In the same run the driver had seven cores apart from the stand-ins for one second in four. The excess was then 4.67; 13.6, against 5.35; 15.5 and 5.33; 17.2, and the p99 of the client's two stages fell from 4 and 5 ms to 0.8 and 1.7. Nice -15 gave 5.05; 17.7.
+
 ## The stretch
 
 The rig at 150,000 a second, 4 s of each variant, on top of a beat of 1 ms:
@@ -81,7 +93,8 @@ The stretch is bounded by the commit's time for the sake of callers in a closed 
 Steps failed with the follower only 0.82 busy on average. A flush fills the cores, the node leaves [the idle class](idle-class.md), and the port, which needs 0.6 of a core, gets an equal share with each storing thread.
 
 Raising the port and the executors to nice -5 took one node on three cores from a p99 of 51 ms to 39, in turns of 3 s. It landed as "Serve a node's own clients ahead of its flushes", and was taken out again without a failure:
-it also puts them further ahead of the compiler, the collector and a drain that has fallen behind. Now the drain and the flushes go to nice 5 instead, for as long as they keep up.
+it also puts them further ahead of the compiler, the collector and a drain that has fallen behind. Putting the drain and the flushes at nice 5 while they keep up came next ("Lower the drain and the flushes, in place of raising the client port").
+Its one search on the rig ran out of time on a host that withheld 62 s, so it has no figure, and it was taken out too. The search without it gave 165,000, and single steps held up to 175,000.
 
 ## What the port costs, and its roofline
 
@@ -115,6 +128,13 @@ A connection carries a clump every 5 ms even near the limit, so a beat of 6 ms m
 
 On one node at 45,000 a second, 20 s of each, `answerer` took `core` from 6.5 to 5.9 µs for a write. It cost 1.2 µs itself, and 0.25 ms of the median.
 It stays, since it starts only on a leader with many writes of its own under way, whose `core` limits the cluster.
+
+## Open
+
+1. **In one pair, `contended` at 20,000 a second cost the port 23.1 µs against 0.4.0's 20.5.** The cause is not known. A follower that serves under 8,000 writes a second has the same beat as before.
+2. **No beat on a roomy node** gained on the median in both runs. It is one comparison in `Beat.review`. But the thread is about 45% busy in `steady` and `contended`, which must not get dearer, so measure those first.
+3. **Give the rig's driver cores of its own,** in `Layout`. That takes 0.6 ms from any release's median, but may limit the rig's rate.
+4. The shorter beat sends more proposals. The rig's leader did not notice, but a tunnel charges by packet.
 
 ## Wrong guesses
 
