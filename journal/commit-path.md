@@ -67,9 +67,20 @@ The first two apply to any release that is measured. **The third is a gain only 
 Load cannot tell 40,000 from 90,000, since a thread that every message wakes is 80% busy at both. The size of an entry can. So entries of 48 transactions or more go to the packer, which is most of them at 90,000 and few at 40,000. **That rule was not timed as such,** only the packer always on.
 
 **The first rule went by bytes,** from 16 KiB. `contended` at 20,000 a second has such entries with few transactions, and in one pair against 0.4.0 its leader's packer went from 2.2 to 11.1 µs, while `core` fell only from 39.9 to 37.2.
-Counting transactions should undo most of that, and **has not been timed there.**
+Counting transactions undid that: in one more pair the packer took 4.9 µs in 0.4.0 and 2.6 now, and `core` 36 in both.
 
 Telling first pays only while steps are long. It costs a step that makes no entry, and never two in a row.
+
+### All together, against 0.4.0
+
+Two pairs ran in turn on the mended rig, for 15 s at 90,000 a second. `43df7234` also has the changes to the client port and the store.
+
+| | Excess p50 | p99 | `proposed` less 20 ms, p50 | The same at p99 |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | 8.3; 7.9 | 25.2; 23.2 | 3.7; 3.6 | 13.0; 16.3 |
+| `43df7234` | 6.2; 5.5 | 18.8; 20.4 | 3.2; 2.8 | 13.2; 13.3 |
+
+**The aim of 0.6 times is missed:** the median is at 0.70 to 0.75, and the p99 at 0.75 to 0.88. This page's part gave 0.5 to 0.8 ms of the median and no clear part of the p99, for about 0.8 µs more in the packer.
 
 ## What failed
 
