@@ -385,7 +385,10 @@ final class Node implements Core {
 
     @Override
     public void send(String to, HashInquiry message) {
-      cluster.network().send(machine, cluster.machine(to), message);
+      // A member whose addition went unanswered has no machine, and so no link.
+      if (cluster.machines().stream().anyMatch(other -> other.name().equals(to))) {
+        cluster.network().send(machine, cluster.machine(to), message);
+      }
     }
 
     @Override
