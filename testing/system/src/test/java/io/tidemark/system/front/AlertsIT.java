@@ -26,7 +26,7 @@ class AlertsIT {
   void everyRuleUsesMetricsThatANodeHasAndLeadsToARunbook(Rig rig) throws Exception {
     String rules = Files.readString(ROOT.resolve("ops/alerts.yml"));
     String runbooks = Files.readString(ROOT.resolve("docs/runbooks.md"));
-    String metrics = rig.probe(rig.leader(), "/metrics").ok().body();
+    String metrics = rig.allMetrics(rig.leader());
 
     assertThat(find("(?m)^(tidemark_\\w+)", metrics))
         .containsAll(find("(tidemark_\\w+)", rules + runbooks));

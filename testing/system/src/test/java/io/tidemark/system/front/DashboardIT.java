@@ -24,9 +24,7 @@ class DashboardIT {
     String leader = rig.leader();
     rig.https(leader, rig.admin()).post("/v1/call/ledger.banks", "{}").ok();
     var series =
-        rig.probe(leader, "/metrics")
-            .ok()
-            .body()
+        rig.allMetrics(leader)
             .lines()
             .filter(line -> line.startsWith("tidemark_"))
             .map(DashboardIT::series)

@@ -1,5 +1,7 @@
 package io.tidemark.system.front;
 
+import static org.awaitility.Awaitility.await;
+
 import io.tidemark.admin.Await;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.api.Principal;
@@ -178,6 +180,15 @@ final class Rig implements AutoCloseable {
   private <T extends AutoCloseable> T kept(T client) {
     clients.add(client);
     return client;
+  }
+
+  /** The node's metrics, once it has timed its links, which takes a new node some seconds. */
+  String allMetrics(String node) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> probe(node, "/metrics").ok().body(),
+            metrics -> metrics.contains("\ntidemark_peer_round_trip_seconds"));
   }
 
   @Override
