@@ -279,3 +279,5 @@ Within each subject, the pages that describe the present design come first.
 | [Changed checks, a seventh review](reviews/review-of-changed-checks-seventh.md) | The same for the last fixes of 0.4.0, and which fixes are left to try |
 | [Changed checks, an eighth review](reviews/review-of-changed-checks-eighth.md) | The same for the fixes after those |
 | [Changed checks, a ninth review](reviews/review-of-changed-checks-ninth.md) | The same for the first changes of 0.5.0, and what the assumptions lost or claim wrongly |
+| [Changed checks, a tenth review](reviews/review-of-changed-checks-tenth.md) | The same for the gateway's examples, the look-up of old payments, pins, the chains and the digest's deadline |
+| [Changed checks, an eleventh review](reviews/review-of-changed-checks-eleventh.md) | The same for the client's choice of node, second copies and the window |

@@ -75,3 +75,13 @@ From [backup.md](../docs/backup.md), "Real or rehearsal":
 
 - A restore also prints the date of the last ID that it keeps, for a backup only after the load. It asks the old cluster's folder and every archive in reach, those of earlier successors included, and asks again after the load.
 - An old node stops within seconds of reaching the archive, and stays stopped through a restart. The new nodes also tell it directly, on its peer port, for 30 days.
+
+## The finders' scripts, on the finished gate
+
+At 4af46e8f, the 13 scripts that had shown losses and wrong answers all held, and so did their controls. Six had to be adapted to the new options, and an independent reviewer (a model) read those.
+
+- Two only show that the late take-over is gone. The retention after `archive move --from` is no longer reached by its script.
+- Three controls now pass `--give-up`. A backup is itself an act of the audit trail, so the archive is always at least one commit past it.
+- The scripts take any failure of the restore for a refusal. The reviewer read the four refusals, and each was for the right reason.
+
+A refusal advises `--old-archive-lost` for an archive that cannot be read, even if only the folder's keys are old. It names that cause first.

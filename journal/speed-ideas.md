@@ -38,6 +38,7 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | Let the leader take its region's clients | Worse. At 90,000 a second, excess 9.9; 25 to 14.8; 48 ms with all of them. With a quarter, the rate fell from 212,000 to 178,000 | Dropped. Not run again since its three causes were changed | [headroom](headroom.md) |
 | Count a node that commits later as busier | Not measured by itself | Kept | [headroom](headroom.md) |
 | Send from the caller's thread | Saves a wake-up, but makes each write a message | Not built | [client-cost](client-cost.md) |
+| The client adds a thread after 0.3 or 0.1 ms | None, for up to 5 µs | Dropped | [stretched-beats](stretched-beats.md) |
 
 ## Client port
 
@@ -68,6 +69,16 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | Pace auditors' pages | The leader's retransmissions in 6 s fell from 42–139 to 2–17. The run's p99 stayed, and short audits slowed | Dropped | [cold-audits](cold-audits.md) |
 | Our own TLS and HTTP/2 on the server | About a seventh of the loop | Not built | [headroom](headroom.md) |
 | Encode replies by hand | All of protobuf is 5% of a loop | Not built | [hand-offs](hand-offs.md) |
+| A beat of eight writes, 0.25 to 1 ms | At 90,000 a second, the port's, executors' and client's stages 2.24 to 1.60 ms, for 1.9 µs | Kept | [stretched-beats](stretched-beats.md) |
+| No beat at 90,000 a second | Those stages 2.24 to 1.39 ms, for 4.8 µs | Not built; a second run gave excess p50 5.13 to 4.67 | [stretched-beats](stretched-beats.md) |
+| A 0.5 ms beat on each of three threads | Worse than none: 11.4 against 9.6 µs | Dropped | [stretched-beats](stretched-beats.md) |
+| Stretch the beat by the cores' load | The port 6.2 to 4.4, 3.7 and 3.4 µs at 2, 4 and 8 ms. Capacity 150,000 to 159,000 in one pair | Kept | [stretched-beats](stretched-beats.md) |
+| Less work around a head's signature | Signing 8.7% to 6.5% of the port | Kept | [stretched-beats](stretched-beats.md) |
+| `answerer`, timed by itself | A leader's `core` 6.5 to 5.9 µs for its own write; costs 1.2 µs and 0.25 ms | Kept | [stretched-beats](stretched-beats.md) |
+| A late feed's page covers up to eight spans | Events' p99 1.6-12 s to 62 ms when all fell behind together; still 72 s on the rig | Kept | [late-feeds](late-feeds.md) |
+| Late feeds get threads of their own, and the rearmost every other turn | 40 scattered feeds are live after 12.5 s, from 22 | Kept | [late-feeds](late-feeds.md) |
+| Late feeds whose spans are decoded go first | 12.5 to 2.8 s | Kept | [late-feeds](late-feeds.md) |
+| Check an event's names with the quick scanner | From twice the writing of its JSON to 0.6 times | Kept | [late-feeds](late-feeds.md) |
 
 ## Executors
 
@@ -99,9 +110,15 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | A late follower leaves quick runs to the leader | Its queue's p99, 160–800 to 58–285 ms | Dropped, as it broke the rule that a backlog runs once. The page calls it promising | [followers-at-peak](followers-at-peak.md) |
 | Find a write's meters on arrival | None: 23.8 to 23.6 µs | Dropped | [front-beat](front-beat.md) |
 | Prefetch a batch's arguments | None: 19.6 to 20.6 µs | Dropped | [front-beat](front-beat.md) |
-| Skip the look-up of 0.1.0's request IDs | Not measured; 3% of the executors. A resend could run twice | Dropped | [front-beat](front-beat.md) |
+| Skip the look-up of 0.1.0's request IDs | Not measured; 3% of the executors. A resend could run twice | Dropped, and later built: see [rows-in-their-batches](rows-in-their-batches.md) | [front-beat](front-beat.md) |
 | Leave counters for the leader to read | 18% of an executor, moved to the one full thread | Not built | [headroom](headroom.md), [flat-form](flat-form.md) |
 | A sweep's pace follows its work, and it looks each due row up | The look-up: 200,000 holds lapse in about 3 s, from 10.6–12.7 | Kept | [sweep-pace](sweep-pace.md) |
+| Look a new request ID up once | A run 12.9 to 11.6 µs; 12.3 in an older cluster | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
+| Built-in procedures skip the checks of the stack; tables without a shared map | A run 11.09 to 10.49 µs | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
+| Load the counters' tags with no branch between them | A run 9.88 to 9.70 µs | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
+| A second executor after 0.3 ms | None | Dropped | [stretched-beats](stretched-beats.md) |
+| Slots of counters on the leader, and their tags on every node | The rig's executors 6.9-7.2 to 4.4-5.9 µs. The sequencer 6% dearer | Kept | [unfetched-counters](unfetched-counters.md) |
+| Fetch counters for a whole batch of runs | About 0.6 µs at any size, by the profile | Not built | [unfetched-counters](unfetched-counters.md) |
 
 ## Sequencer
 
@@ -136,6 +153,10 @@ This includes lost races and their reruns.
 | Send calls that mostly lose straight to the leader | No worse without a backlog. With one, 1.63 runs a call against 1.07 | Dropped, with its switch | [contention-on-real-nodes](contention-on-real-nodes.md), [far-contention](far-contention.md) |
 | Start the next row on predicted writes | The sequencer's third of the limit on contended calls | Not built | [far-contention](far-contention.md) |
 | Ship runs that scanned | Spreads them over six followers | Not built | [crowded-leader](crowded-leader.md) |
+| The window notes when each table was last written | A quiet scan 2.2 to 0.8 ms, but 0.05 µs more on the step | Dropped | [rows-in-their-batches](rows-in-their-batches.md) |
+| Copy and compare the window's short keys by words | The sequencer 2.40 to 2.26 µs in a replay; not timed on nodes | Kept | [unfetched-counters](unfetched-counters.md) |
+| One array for all slots | The sequencer 3 to 6% | Dropped: 256 MiB in one piece | [unfetched-counters](unfetched-counters.md) |
+| Prefetch a proposal's bytes; larger groups; prefetch for each run | None | Dropped | [unfetched-counters](unfetched-counters.md) |
 
 ## Replication and links
 
@@ -201,6 +222,17 @@ This includes lost races and their reruns.
 | Count a watermark's 5 ms only from an announcement | On 5 simulated seeds of 40, a median commit of 48 to 42 ms | Kept | [backlog-seeds](backlog-seeds.md) |
 | Relay a region's watermark, or let it ride on the next entry | About 0.7 µs each, for a longer median | Not built | [cheaper-messages](cheaper-messages.md) |
 | UDP; parity packets | No figure | Not built | [slowest-percent](slowest-percent.md), [long-links](long-links.md) |
+| The packer always on at 90,000 a second | Between nodes 4.2 to 3.4 ms on a quiet machine, and 7.7 to 4.5 on a busy one, for a fifth of a core | Kept, for entries of 48 transactions or more; by bytes it made contended 10% dearer (reverses two Dropped rows of headroom) | [commit-path](commit-path.md) |
+| Tell the watermark before the next entry | Its wait on a full thread 2.06 to 0.55 ms. None at 40,000 | Kept | [commit-path](commit-path.md) |
+| Pass over a stream whose pace holds bytes back | A link's p99 at 1% loss: 24-164 to 21-35 ms | Kept | [commit-path](commit-path.md) |
+| Ask the kernel before each entry, and nothing else | None | Kept only with the row above | [commit-path](commit-path.md) |
+| Entries 0.2 or 0.4 ms apart | None, for 6-8% of a core | Dropped | [commit-path](commit-path.md) |
+| Entries 3 ms apart at 140,000 | Follower none; leader 149 to 114% of a core; excess p50 10.6 to 16.2 | Dropped | [commit-path](commit-path.md) |
+| Entries at level -1 under load | 0.3 µs on the leader and 0.2 on a follower, for 12% more bytes | Dropped | [commit-path](commit-path.md) |
+| Tell a proposer only the watermarks that settle its writes | None at 40,000 and 90,000 | Dropped (commit and revert) | [commit-path](commit-path.md) |
+| Acknowledge before applying; a leader that never sleeps; O_DSYNC; an 8 GiB heap; tree and collector in the idle class | None | Dropped | [commit-path](commit-path.md) |
+| Simply send entries twice to a lone voter on a lossy link | Emulator: excess 14.6; 126 to 8.7; 75 ms. Real TCP: worse, p90 6 to 14 ms | Replaced by the next row | [lossy-links](lossy-links.md) |
+| The second copy takes another stream, and only one with room | Real TCP, links alone, 64 ms and 0.05%: p99 67 to 4 ms. Nothing for seven nodes | Kept | [lossy-links](lossy-links.md) |
 
 ## Log
 
@@ -265,8 +297,19 @@ This includes compaction, history, and the record's files and index.
 | Larger index runs, merged 32 at a time, in 64 parts | None proved: 1.3–1.4 to 1.2–1.4 µs | Kept | [record-files](record-files.md) |
 | The receipts' tree: one digest a row, fewer heads, and one pass shared with the index | 1.7–1.8 to 1.2 µs | Kept | [receipts](receipts.md) |
 | Copy the state to the archive gently | With other changes, `--full`'s excess p99 from 60 to 10.0–10.8 ms | Kept | [record-files](record-files.md) |
-| Change counters in place, with the window as their history | 2 µs, but the engine would hold what can be undone | Not built | [one-row-for-each-key](one-row-for-each-key.md) |
+| Change counters in place, with the window as their history | 2 µs, but the engine would hold what can be undone | Not built. A [later prototype](unfetched-counters.md) gained 0.36 | [one-row-for-each-key](one-row-for-each-key.md) |
 | The drain reads the window's decoded writes; history in commit order; history as differences | 0.45, 0.45 and 0.3 µs | Not built | [one-row-for-each-key](one-row-for-each-key.md) |
+| Record rows stay in their batch, whose list the index and the tree share | The indexer 1.4 to 0.97 µs on the rig, with the next row | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
+| The indexer finds a row's table by one word, and locks once for a batch | 0.87 to 0.79 µs | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
+| Scan the applications' table only after a change | 1.4 ms a scan, ten times a second | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
+| Append the record straight from the batches | Worse: the drain 2.60 to 2.78 µs | Dropped | [rows-in-their-batches](rows-in-their-batches.md) |
+| Flat tables of request IDs, in the window and for the flush | Knock-out of the drain's part: 2.60 to 2.52 µs | Not built | [rows-in-their-batches](rows-in-their-batches.md) |
+| Prefetch an ID's filters, or the rows for index and tree | None | Dropped | [rows-in-their-batches](rows-in-their-batches.md) |
+| CRC-32C in Java for the index's short keys | Worse: 0.87 to 0.93 µs | Dropped | [rows-in-their-batches](rows-in-their-batches.md) |
+| A busy node leaves the tree to the others | 0.8 to 1.0 µs, but it could give no receipts | Not built | [rows-in-their-batches](rows-in-their-batches.md) |
+| The ledger's keys without strings | About 1% of a run | Dropped | [rows-in-their-batches](rows-in-their-batches.md) |
+| Counters in place with a ring, from the drain to the flush | A prototype with no readers: drain and flush 2.49 to 2.13 µs | Dropped | [unfetched-counters](unfetched-counters.md) |
+| Write buffers of 512 MiB | Scaled replay: flush 2.02 to 1.73 µs, compaction 1.72 to 1.09 | Kept | [write-buffer-size](write-buffer-size.md) |
 
 ## Engine and caches
 
@@ -300,6 +343,12 @@ This includes compaction, history, and the record's files and index.
 | An index of the record by account | A statement before 3 million later payments: 17,185 to 6–30 ms | Kept | [record-index](record-index.md) |
 | Read the whole state in pieces, on several threads | Digests, backups and exports about twice as fast | Kept | [whole-state-in-pieces](whole-state-in-pieces.md) |
 | Map the record's files or the undated filter | Saves system calls, but a bad or stalled disk would stop the JVM | Not built | [record-files](record-files.md), [undated-filter](undated-filter.md) |
+| With those, a first level of two buffers in a rush, and levels three times apart | Design size at 1/32: 10.3 to 5.7 rows compacted for a transaction (7.6 by the buffers alone) | Kept | [write-buffer-size](write-buffer-size.md) |
+| A larger first level for LARGE | 8.7 to 2.7 µs a rewrite of 200 B, but 2.4 to 4.2 for values stored apart | Dropped | [write-buffer-size](write-buffer-size.md) |
+| Two stages of merges for counters | About 1 µs at the design size, by arithmetic | Not built | [write-buffer-size](write-buffer-size.md) |
+| Remember absent large keys | Look-ups in RocksDB halved: 0.9 µs a write of contended traffic, by profile | Kept | [other-traffic](other-traffic.md) |
+| Merge an open record file's new owners in | 0.6 µs a write with many statements, by profile | Kept | [other-traffic](other-traffic.md) |
+| Write a large value once, and let the history point to it | Knock-out: `kv` 39,000 a second, against 14,000-20,000 | Not built | [other-traffic](other-traffic.md) |
 
 ## JVM and scheduling
 
@@ -334,6 +383,8 @@ This includes compaction, history, and the record's files and index.
 | The compiler in the idle class | After an election it waited longer than it ran | Dropped | [idle-class](idle-class.md) |
 | `core`, the packer and the log's writer at nice -10 | Excess 15.5; 40 to 14.1; 38 ms at 90,000 a second | Kept | [idle-class](idle-class.md) |
 | Pin `core` to one processor | The leader 20.2 to 17.4 µs, but p99 between nodes 8.5 to 10.4 ms | Dropped | [cheaper-messages](cheaper-messages.md) |
+| The port and executors at nice -5 | p99 51 to 39 ms on one crowded node | Dropped, as was nice 5 for the drain and flushes, which got no figure | [stretched-beats](stretched-beats.md) |
+| Priorities by the allowed cores | The follower's stages in the slowest writes, about 10 to 7.8 ms in one run; none within another | Kept | [commit-path](commit-path.md) |
 
 ## Failover and overload
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.message.Message;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -220,6 +221,20 @@ class RelayTest {
             afterLosses(loss).andThen(onLongLinks(link -> link.throttle(130_000))));
 
     assertThat(figures.copies()).isLessThan(2.3);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "Second copies slow a lossy link that is nearly full",
+      failsWith = "the median wait")
+  void secondCopiesDoNotSlowALinkThatIsNearlyFull() {
+    Figures figures =
+        measure(
+            "lone voters, lossy and then slow",
+            THREE_FAR_APART,
+            afterLosses(0.01).andThen(onLongLinks(link -> link.throttle(130_000))));
+
+    assertThat(figures.median()).as("the median wait").isLessThan(40 + 10);
   }
 
   @Test
