@@ -83,5 +83,5 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 
 From [archive.md](../docs/archive.md), "How it is written":
 
-- One node, preferably a follower, writes the log in chunks of 8 MiB; if it stops, the next takes over in 3 s, or with nothing to write, 10 s after `delay`. The writer and one or two others read each chunk back, and each then stores a signed *head*: the last ID and the log's hash there. The other nodes go by those heads, and a restore sees from them whether the log's end is missing. No node trims its log before then, whatever `log_disk` says. The writer also copies its state's new files daily, or once the log since the last copy is larger than that copy, if all match their checksums. It does not read a file that its last copy had. Of the pieces that a copy shares with the last, it reads back 64 MiB or a thirtieth, whichever is more, and sends any that is damaged again. The retention deletes only behind a copy that it has just read whole, and by a time that the clocks have supported for a [period](../docs/storage.md#periods).
-- A copy only names the finished [files of the record](../docs/storage.md#the-record), and a restore makes them again from their log, several at once. That log is checked like the copy's own pieces. Where it is missing or damaged, or the retention is about to delete it, the file is stored in its place.
+- One node, preferably a follower, writes the log in chunks of 8 MiB; if it stops, the next takes over in 3 s, or with nothing to write, 10 s after `delay`. The writer and one or two others read each chunk back, and each then stores a signed *head*: the last ID and the log's hash there. The other nodes go by those heads, and a restore sees from them whether the log's end is missing. No node trims its log before then, whatever `log_disk` says. The writer also copies its state's new files daily, or once the log since the last copy is larger than that copy, if all match their checksums. It does not read a file that its last copy had. Of the pieces that a copy shares with the last, it reads back 64 MiB or a thirtieth, whichever is more, and sends any that is damaged again. The retention deletes only behind a copy that it has just read whole, and by a time that the clocks have supported for a [period](../docs/internals/storage.md#periods).
+- A copy only names the finished [files of the record](../docs/internals/storage.md#the-record), and a restore makes them again from their log, several at once. That log is checked like the copy's own pieces. Where it is missing or damaged, or the retention is about to delete it, the file is stored in its place.

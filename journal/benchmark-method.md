@@ -4,7 +4,7 @@
 **Still holds:** yes.
 **Superseded by:** [varied traffic](varied-traffic.md), which adds the check of payment rows.
 
-`docs/benchmarks.md` is the manual. This is why it works as it does. The figures are single runs on one
+`docs/internals/benchmarks.md` is the manual. This is why it works as it does. The figures are single runs on one
 32-core VM that was busy with builds, so they show faults of the method, not the speed of the store.
 
 ## Exactly once, without a table of accounts

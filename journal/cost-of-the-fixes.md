@@ -68,7 +68,7 @@ An install takes [54 MB more](bugs/release-outgrew-its-size-limit.md) on disk, a
 ## Formats
 
 The peer protocol went from 4 to 7. No stored format has changed its version since 9bd4e92, and older folders open as they are. The vote, a position, the entry after a recovery and the founding permit have optional new parts. New files are
-`flushed`, `revoked`, `pins`, `callers`, `restored`, `log/newest-N`, `log/born-N`, `log/cut-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, `archive/end`, the archive's `appends/`, `key/` and `offered/`, and two in an embedded store's folder. [Formats](../docs/formats.md) describes the nodes' files.
+`flushed`, `revoked`, `pins`, `callers`, `restored`, `log/newest-N`, `log/born-N`, `log/cut-N`, `pending-0`, `pending-1`, the engine's `reach`, the logbook, `archive/end`, the archive's `appends/`, `key/` and `offered/`, and two in an embedded store's folder. [Formats](../docs/internals/formats.md) describes the nodes' files.
 
 ## Heads, founding, dates and second links
 

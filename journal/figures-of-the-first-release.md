@@ -5,7 +5,7 @@
 **Superseded by:** [performance](../docs/performance.md).
 
 
-Every run here checked its answers and found none wrong. [Benchmarks](../docs/benchmarks.md) defines the
+Every run here checked its answers and found none wrong. [Benchmarks](../docs/internals/benchmarks.md) defines the
 scenarios and *excess*: the wait beyond the network's floor. The [journal](README.md) has
 the bottlenecks behind these figures.
 
@@ -222,12 +222,12 @@ Restart and rollback do not move with size. The balances were all equal, so they
 real ones, and their files fitted the page cache.
 
 **Projected, not run: 300 million accounts and 400 GB,** for each replica, by the rules in
-[storage](../docs/storage.md#sizing).
+[storage](../docs/internals/storage.md#sizing).
 
 | For | Allow | From |
 | --- | --- | --- |
 | Accounts | 530 GB of disk | 400 GB before compression, plus a third for compaction |
 | No payment reading the disk | 45 GB of `budget.memory`, or 4.5 GB if a tenth of the accounts are in use | 150 bytes an account |
 | History, 15 minutes at 90,000/s | 9 GB of disk | About 105 bytes a transaction in `bench steady` |
-| Payments and request IDs | 90 GB of disk for each hour at 90,000/s, until they are [retired](../docs/storage.md#periods) | 280 bytes a transaction. Undated request IDs stay, at about 52 bytes each |
+| Payments and request IDs | 90 GB of disk for each hour at 90,000/s, until they are [retired](../docs/internals/storage.md#periods) | 280 bytes a transaction. Undated request IDs stay, at about 52 bytes each |
 | The log | 32 GiB of disk | `log_disk` |

@@ -33,7 +33,7 @@ but for 10 ms in one run at 120,000 and 24 ms in `bulk`.
 | `bulk`; one run | Transfers a second | 240,000 | 219,000 |
 | `kv`, offered 30,000; one run | Commits a second | 20,000 | |
 
-The gap is the time in which no bank *learned* of a commit. No successor can be elected for [410 ms](../docs/consensus.md#leases), and other builds' gaps were up to 650 ms.
+The gap is the time in which no bank *learned* of a commit. No successor can be elected for [410 ms](../docs/internals/consensus.md#leases), and other builds' gaps were up to 650 ms.
 
 ### On one machine
 
@@ -52,7 +52,7 @@ The later commit `3093f77` gave an excess p99 of 19; 20 ms in the same way, and 
 
 ## Beside Aeron Cluster
 
-[The peer](../docs/benchmarks.md#the-peers) ran on the seven machines and their links, with syncing on and paced as its README advises, for one run.
+[The peer](../docs/internals/benchmarks.md#the-peers) ran on the seven machines and their links, with syncing on and paced as its README advises, for one run.
 It keeps all state in memory, and has no TLS and no reads.
 
 | Rate | Its excess p50 and p99, ms | The median run of `9f53f23e` |
@@ -71,7 +71,7 @@ The repository's journal has these runs, most of which were made once, on earlie
   heavier traffic does not hold that rate, and a lost leader, a restart or a surge makes writes wait for seconds.
 - **Rewriting large values** is limited by the storage engine, as `kv` shows.
 - **A storm of contending procedures** keeps its own rate, but makes other banks' p99 wait a quarter longer.
-- **A leader that answers but cannot commit** [keeps the lead](../docs/consensus.md#who-leads) for 2 s if its disk has stalled, and otherwise for 10 s, or 20 s if it commits a trickle. The gap above is for one that falls silent.
+- **A leader that answers but cannot commit** [keeps the lead](../docs/internals/consensus.md#who-leads) for 2 s if its disk has stalled, and otherwise for 10 s, or 20 s if it commits a trickle. The gap above is for one that falls silent.
 - **On long links** the excess p99 at 40,000 a second was 63 to 158 ms.
 
 ## Not measured for this release

@@ -1,7 +1,7 @@
 # Floors
 
 **Decided:** a node keeps every proved commit that its log lacks as a *floor*. No log that lacks a floor leads, and a log that contradicts one stops the cluster.
-[docs/consensus.md](../docs/consensus.md#floors) has the rules.
+[docs/internals/consensus.md](../docs/internals/consensus.md#floors) has the rules.
 
 ## The problem
 

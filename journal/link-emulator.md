@@ -20,7 +20,7 @@ when links fail. Both need three regions on one machine, for a user who is not r
 | How many proxies? | One for each ordered pair of nodes, and for each client region and far node | One for each node, which cannot tell who is dialling, as the bytes are encrypted. Clients in a node's own region connect directly |
 | Which process? | The one that starts the cluster | Its own: one more JVM, and a protocol for faults. The price is that a pause of the load driver is a pause of every link, so `demo`, `bench` and `drill` run with the nodes' collector |
 
-None of the alternatives was built. The model is stated in `docs/testing.md`.
+None of the alternatives was built. The model is stated in `docs/internals/testing.md`.
 
 ## What it costs
 

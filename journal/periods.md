@@ -124,6 +124,6 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 
 From [archive.md](../docs/archive.md), "Periods":
 
-- The writer reads each sealed [period](../docs/storage.md#periods) once, and commits its *summary* to `sys.summaries`: a hash of its record, and the totals that applications make of it. Only then can the period be retired, and a writer that lacks an application's active version waits until it has it. Summaries stay for good, so `ledger audit --full` needs no archive.
+- The writer reads each sealed [period](../docs/internals/storage.md#periods) once, and commits its *summary* to `sys.summaries`: a hash of its record, and the totals that applications make of it. Only then can the period be retired, and a writer that lacks an application's active version waits until it has it. Summaries stay for good, so `ledger audit --full` needs no archive.
 - Periods retire in order, and only once the leader has just read their log back from the archive. Where that is damaged or missing, as in an archive that was added late or begun from a backup, the leader first stores the rows themselves.
 - Under a `retention`, the age of retired rows counts from when they were archived, by the nodes' clocks, if their dates are earlier. The node that deletes them must also have run for that long since, so a stop or a new node delays it. A cluster that has taken the archive over deletes its parent's objects once a node has seen them there, unchanged, for that long.

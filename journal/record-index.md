@@ -58,5 +58,5 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 
 From [ledger.md](../docs/ledger.md), "Statements":
 
-- As a query, a statement costs its own entries however many have followed, since each node keeps an [index](../docs/storage.md#the-records-index). As a call it reads all the bank's later entries, and among about 500 banks or more it is too large. The query also reads entries that have retired to the [archive](../docs/archive.md#periods), where a call gets `TOO_OLD`.
+- As a query, a statement costs its own entries however many have followed, since each node keeps an [index](../docs/internals/storage.md#the-records-index). As a call it reads all the bank's later entries, and among about 500 banks or more it is too large. The query also reads entries that have retired to the [archive](../docs/archive.md#periods), where a call gets `TOO_OLD`.
 - A page is provisional if its span ends over a second ahead, the node could commit nothing within 2 s, the ledger's time is behind the clocks, the version named by `at` has no date that late, or its cycle's close is still Pending.

@@ -60,7 +60,7 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [operations.md](../docs/operations.md), "Damaged data":
 
 - What a node does when each of these is damaged:
-- *A [file of the record](../docs/storage.md#the-record):* Serves on, hands over if it leads, and replaces only that file: from the rows that are sound in its own and its peers' copies, or from its log, or from the archive. If three tries fail, it goes on as in the next row.
+- *A [file of the record](../docs/internals/storage.md#the-record):* Serves on, hands over if it leads, and replaces only that file: from the rows that are sound in its own and its peers' copies, or from its log, or from the archive. If three tries fail, it goes on as in the next row.
 - *The state, as a read, the check of cold files or a peer finds:* Serves on, hands over if it leads, and fetches a peer's state. It then closes its connections for a moment.
 - *The state, so that it cannot be opened or written:* Rebuilds it from its log, if that reaches back to the start. Otherwise it fetches one, and meanwhile votes and takes entries but serves nothing.
 - *Every node's state:* Puts one together from the rows that each can still read, and its log. That takes room for a second state, and keeps no history.

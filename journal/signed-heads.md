@@ -7,7 +7,7 @@ Nodes that come back on old images look, to each other, like nodes after a power
 The earlier proofs that this cannot be noticed assumed that only nodes hold evidence. A client holds some too.
 
 So nodes sign what is Committed, and clients carry that and show it. This page is about the signing and the carrying.
-[Consensus](../docs/consensus.md#floors) says what nodes do with a head that they lack.
+[Consensus](../docs/internals/consensus.md#floors) says what nodes do with a head that they lack.
 
 ## Decisions
 
@@ -74,7 +74,7 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [security.md](../docs/security.md), "Rotating and revoking":
 
 - The Java client and the command line believe a node only if another node has spoken to them in the last minute, or it shows a head of that minute which another node has signed. A cluster with one voter is exempt once a second node has vouched for that, or if the cluster's folder or `oneVoter()` says so. A lone node's own status and its refusals are still believed, and by operators and administrators all that needs no majority.
-- A signed [head](../docs/api.md#heads) that the cluster lacks stops it, so only a node can make one. Each node makes a key for each of its certificates, keeps it only in memory, and endorses it with that certificate. The head [carries both](../docs/formats.md#signed-heads), so a cluster that was set back to before that key was made can still check it against the authority.
+- A signed [head](../docs/api.md#heads) that the cluster lacks stops it, so only a node can make one. Each node makes a key for each of its certificates, keeps it only in memory, and endorses it with that certificate. The head [carries both](../docs/internals/formats.md#signed-heads), so a cluster that was set back to before that key was made can still check it against the authority.
 - A head stays valid after that certificate has expired, but not after it was revoked. The heads in [backups, exports and the archive](../docs/backup.md#signatures) have rules of their own.
 - A head of another history stops nothing. A restore makes another history, so a rehearsal cannot stop production.
 - A node verifies only heads that its log lacks, and [only so many](../docs/limits.md#sharing-a-node) for each identity.

@@ -4,7 +4,7 @@
 **Still holds:** yes.
 **Superseded by:** nothing.
 
-It runs the real consensus core, log, window, sequencer and status code; `docs/consensus.md` says
+It runs the real consensus core, log, window, sequencer and status code; `docs/internals/consensus.md` says
 how. A seed replays only on the code that it was run on, so the fixes' commits are named instead.
 
 ## Bugs in the product

@@ -17,7 +17,7 @@ Only those marked as kept were built. The others were ruled out by reasoning.
 | Option | Result |
 | --- | --- |
 | Put the witness, the logbook and the marks into one file | No. They are worth having only because one accident does not set them all back |
-| Keep the places, and make all comparisons in one function | Kept: `StartRules`. [The architecture](../docs/architecture.md#the-path-of-a-start) has its table |
+| Keep the places, and make all comparisons in one function | Kept: `StartRules`. [The architecture](../docs/internals/architecture.md#the-path-of-a-start) has its table |
 | Describe readiness in the status, beside the flags that decide | No. Two lists drift apart, as the probe's had |
 | Derive the flags from the list that is printed | Kept: `Readiness`. A step of a ready node allocates nothing for it |
 | Always open the client port before consensus starts | No. The port opens up to a second later, and a node whose process merely restarted may be needed for a majority |

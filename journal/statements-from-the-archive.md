@@ -62,4 +62,4 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 
 From [archive.md](../docs/archive.md), "Periods":
 
-- The [record's index](../docs/storage.md#the-records-index) retires to the archive with its rows. So an account's statement fetches only its own transactions, and a bank's about a thousand around each of its own. It also looks into each later file of the index, of which there are about five for a day at 40,000 transactions a second. Rows that 0.2.0 retired have no index. For those, and for a scan, the node reads all the log on the way, in pages that may be empty.
+- The [record's index](../docs/internals/storage.md#the-records-index) retires to the archive with its rows. So an account's statement fetches only its own transactions, and a bank's about a thousand around each of its own. It also looks into each later file of the index, of which there are about five for a day at 40,000 transactions a second. Rows that 0.2.0 retired have no index. For those, and for a scan, the node reads all the log on the way, in pages that may be empty.

@@ -297,7 +297,7 @@ At 7e9014ae, by reading:
 - A piece on a bad sector does not fail the later copies of the state that share it, since [such an object counts as damaged](bugs/unreadable-object-is-not-damage.md). The next copy sends it again, as `ArchiveRetentionTest.anUnreadablePieceThatTheNextCopySharesIsSentAgain` shows.
 - `recover` gives up a newcomer as generation 0, so its return under a later one does not call the recovery off. But its answer then counts, and its log is taken if it is the best, so no more is lost than the operator accepted. This was read, and not run.
 - A member can make a pin on a node that has been cut off for over 10 s, and `/readyz/reads` stays 200. `CutOffIT` shows both, and that the pinned version cannot be read. An audit's pin must outlast an outage, and that probe is for operators' reads.
-- A replaced state is dropped when under 2 GiB are free, pinned or not. [The manual](../docs/storage.md) states that bound, and a read or renewal then gets `TOO_OLD`. This was read, and not run.
+- A replaced state is dropped when under 2 GiB are free, pinned or not. [The manual](../docs/internals/storage.md) states that bound, and a read or renewal then gets `TOO_OLD`. This was read, and not run.
 - A node whose log was damaged renews a pin whose feed is `TOO_OLD` there. The version can still be read, and the other nodes keep the log for that pin. This was read, and not run.
 
 ## What no tester has exercised

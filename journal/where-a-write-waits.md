@@ -4,7 +4,7 @@
 
 ## Method
 
-`bench` reports [five stages](../docs/benchmarks.md#what-is-measured), which left 2.4 ms of a median of 7.2 unexplained. So a scratch build of `8f8fd474` stamped every sixteenth write in the driver and on its follower,
+`bench` reports [five stages](../docs/internals/benchmarks.md#what-is-measured), which left 2.4 ms of a median of 7.2 unexplained. So a scratch build of `8f8fd474` stamped every sixteenth write in the driver and on its follower,
 and every step and sync of each node. All processes on one machine share a clock.
 
 Seven nodes and the driver had 20 cores of a busy virtual machine. The command was `bench steady --accounts 50000 --warm-up 45 --seconds 15 --check-rows 5 --no-digest`. It is one run, with no violation.

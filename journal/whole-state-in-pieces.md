@@ -47,4 +47,4 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [backup.md](../docs/backup.md), "Compare replicas":
 
 - `tidemark compare` hashes every replica in parts of 32 MiB, and stops at the first difference. Every 10 s it moves to a newer version, unless you give `--at`, and prints the `--after` with which an interrupted run goes on. A node that does not answer within `--timeout` is reported and left out.
-- First each node checks its [files of the record](../docs/storage.md#the-record) against their checksums. Those that have the same hash on every node are then left out of the count and the digest. With `--rows` it hashes their rows instead, which is slower, and gives a digest that another cluster with the same rows shares.
+- First each node checks its [files of the record](../docs/internals/storage.md#the-record) against their checksums. Those that have the same hash on every node are then left out of the count and the digest. With `--rows` it hashes their rows instead, which is slower, and gives a digest that another cluster with the same rows shares.

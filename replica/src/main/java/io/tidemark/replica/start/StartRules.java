@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The one function that decides a start. {@code docs/architecture.md} has its rules as a table. */
+/**
+ * The one function that decides a start. {@code docs/internals/architecture.md} has its rules as a
+ * table.
+ */
 public final class StartRules {
   private StartRules() {}
 

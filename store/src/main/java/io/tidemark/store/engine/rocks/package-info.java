@@ -1,5 +1,5 @@
 /**
- * The engine on RocksDB. {@code docs/storage.md} describes what it stores.
+ * The engine on RocksDB. {@code docs/internals/storage.md} describes what it stores.
  *
  * <p>Start at {@link io.tidemark.store.engine.rocks.RocksEngine}, which is the engine for as long
  * as its owner runs. It replaces its {@code OpenState} when a checkpoint is installed. That in turn
