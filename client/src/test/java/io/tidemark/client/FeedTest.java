@@ -108,7 +108,7 @@ class FeedTest extends ClientFixture {
   }
 
   @Test
-  void itIsTooOldOnlyOnceEveryNodeHasSaidSo() throws InterruptedException {
+  void aFeedIsTooOldOnceEveryNodeHasSaidSo() throws InterruptedException {
     List.of(n1, n2, n3).forEach(node -> node.feed = FeedTest::tooOld);
     connect(allNodes());
 
@@ -118,7 +118,7 @@ class FeedTest extends ClientFixture {
   }
 
   @Test
-  void norWhileANodeThatWasNotAskedIsAway() throws InterruptedException {
+  void aFeedIsNotTooOldWhileANodeThatWasNotAskedIsAway() throws InterruptedException {
     List.of(n2, n3).forEach(node -> node.feed = FeedTest::tooOld);
     connect(allNodes().timeout(Duration.ofSeconds(2)));
     n1.close();

@@ -750,7 +750,7 @@ class SchedulingTest {
   }
 
   @Test
-  void itNeedsNoSecondOpinionThatDoesNotCome() {
+  void aClientThatKeepsToOneNodeWritesThoughItsSecondOpinionIsSilent() {
     far.freeze();
     client = keepingTo(near.getFirst(), far);
 
@@ -881,7 +881,7 @@ class SchedulingTest {
   }
 
   @Test
-  void soDoesOneThatWasIdleWhileTheOthersLostTheirVotes() {
+  void aClientThatWasIdleWhileAllButOneNodeLostTheirVotesOutlivesThoseNodes() {
     client = cluster.client().build();
     cluster.run(120_000);
     List<Node> nonVoters = leaveOneVoter();

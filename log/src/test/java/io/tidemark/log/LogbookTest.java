@@ -81,7 +81,7 @@ class LogbookTest {
 
   /** No permission stops the user root, so the refusals are played. */
   @Test
-  void oneThatCannotBeWrittenStillShowsThatALogIsOld() {
+  void aLogbookThatCannotBeWrittenStillShowsThatALogIsOld() {
     open().note(bare(1, 5));
     var folder = new FileDisk(root.resolve("books"));
     InvocationHandler refusing =

@@ -138,7 +138,7 @@ class PassingErrorTest {
   }
 
   @Example
-  void oneDoesNotThoughBothItsEndsFail() {
+  void oneFlushedSegmentDoesNotEndTheStartThoughBothItsEndsCannotBeRead() {
     var node = new Node(new LogOptions(100_000, 0, Long.MAX_VALUE), 2000, 1);
     node.disk.makeAllUnreadable(node.segments().get(1));
 
@@ -149,7 +149,7 @@ class PassingErrorTest {
   }
 
   @Example
-  void theOnlySegmentDoesAndIsNamed() {
+  void aLoneSegmentThatCannotBeReadEndsTheStartAndIsNamed() {
     var node = new Node(new LogOptions(1 << 20, 0, Long.MAX_VALUE), 1000, 1);
     node.disk.makeAllUnreadable(node.segments().getFirst());
 
@@ -174,7 +174,7 @@ class PassingErrorTest {
   }
 
   @Example
-  void norDoReadsThatGiveAWrongBitForAWhile() {
+  void readsThatGiveAWrongBitForAWhileTrimNothing() {
     var node = new Node(ROOMY, 600, 1);
     String victim = node.segments().get(1);
     node.flipABitIn(victim);
@@ -189,7 +189,7 @@ class PassingErrorTest {
   }
 
   @Example
-  void norDoesADiskThatIsOutOfReachHoweverLong() {
+  void aDiskThatIsOutOfReachTrimsNothingHoweverLong() {
     var node = new Node(ROOMY, 600, 1);
     node.disk.failReads(1);
     assertThatThrownBy(() -> node.log.reader().read(0, 1)).isInstanceOf(DamagedLogException.class);
@@ -202,7 +202,7 @@ class PassingErrorTest {
   }
 
   @Example
-  void butTheLogSaysSoForAsLongAsItLasts() {
+  void theLogSaysThatItsDiskIsOutOfReachForAsLongAsThatLasts() {
     var node = new Node(ROOMY, 600, 1);
     node.disk.failReads(1);
     assertThatThrownBy(() -> node.log.reader().read(0, 1)).isInstanceOf(DamagedLogException.class);
@@ -248,7 +248,7 @@ class PassingErrorTest {
   }
 
   @Example
-  void andInTheEndEvenIfItHasNot() {
+  void aBadSectorIsTrimmedInTheEndThoughTheArchiveLacksItsEntries() {
     var node = new Node(ROOMY, 600, 1);
     String victim = node.segments().get(1);
     node.meetABadSectorIn(victim);

@@ -192,7 +192,7 @@ class MemberCommandTest {
   }
 
   @Test
-  void oneThatCannotLearnOfEarlierOnesIsMadeAndClearsNone() throws IOException {
+  void aRevocationThatCannotLearnOfEarlierOnesIsMadeAndClearsNoChecks() throws IOException {
     Path record = noteChecksOfBothNodes();
     String serial = folder.serial("a-2");
     scanFailures.add(said(Status.PERMISSION_DENIED, ErrorCode.FORBIDDEN));

@@ -30,7 +30,7 @@ class RollTest {
   }
 
   @Test
-  void itsSuccessorCan() {
+  void theSuccessorOfAMachineThatTheFirstReleaseReplacedCanVouchForAnEmptyDisk() {
     Report successor = report("c", 950, DiskState.INTACT, true);
 
     assertThat(new Roll(emptied, List.of(upgraded, successor)).obstacle(false)).isNull();

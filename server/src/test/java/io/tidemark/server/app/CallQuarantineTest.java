@@ -55,7 +55,7 @@ class CallQuarantineTest {
   }
 
   @Test
-  void oneThatEndedIsNot() {
+  void aCallThatEndedIsNotRefused() {
     CallQuarantine first = start("first");
     CallQuarantine peer = start("peer");
     first.setRunning(Set.of(call("1").fingerprint()), Set.of());

@@ -144,7 +144,7 @@ class HandOverTest {
   }
 
   @Test
-  void oneThatGetsItJustAsItBeginsToStopPassesItOn() {
+  void aNodeThatGetsTheLeadJustAsItBeginsToStopPassesItOn() {
     var s = new Scenario(5);
     Machine old = s.leader();
     Machine neighbour = neighbourOf(s, old);

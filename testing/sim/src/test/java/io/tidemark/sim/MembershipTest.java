@@ -51,7 +51,7 @@ class MembershipTest {
   }
 
   @Test
-  void itsVoteDoesNotCountThoughNobodyHasToldItThatItWasReplaced() {
+  void aReplacedMachinesVoteDoesNotCountThoughNobodyHasToldIt() {
     Machine successor = replaceC();
     s.headOf(b, s.commit(a));
     var granted = new AtomicBoolean();
@@ -106,7 +106,7 @@ class MembershipTest {
   }
 
   @Test
-  void itDoesSoThoughTheOtherVoterHasHeardNothingSinceThePromotionWasMade() {
+  void aRollCallFindsAPromotionThoughTheOtherVoterHasHeardNothingSinceItWasMade() {
     var promoted = new AtomicBoolean();
     s.cluster.setTap(
         (_, to, message) -> {

@@ -71,7 +71,7 @@ class SlowLeaderTest {
 
   @ParameterizedTest
   @CsvSource({"2000, 2", "8000, 3"})
-  void itDoesSoUnderLightTrafficToo(int bytesPerSecond, int limitSeconds) {
+  void aLeaderWhoseLinkCollapsesUnderLightTrafficHandsOver(int bytesPerSecond, int limitSeconds) {
     assertHandsOver(5, bytesPerSecond, limitSeconds);
   }
 

@@ -32,7 +32,7 @@ class GrpcErrorsTest {
   }
 
   @Test
-  void oneThatFitsIsWhole() {
+  void aMessageThatFitsTheTrailersIsWhole() {
     String message = "x".repeat(1500);
 
     assertThat(refusal(message).getStatus().getDescription()).isEqualTo(message);

@@ -468,12 +468,13 @@ class ResendsTest {
    * A request that ran under 0.1.0 with a padded ID does not run again when it is resent trimmed.
    */
   @Test
-  void andWithoutThem(@TempDir Path folder) {
+  void aPaddedRequestOfTheFirstReleaseIsFoundWithoutItsBlanks(@TempDir Path folder) {
     assertIsFound("INV-1   ", "INV-1", folder);
   }
 
   @Test
-  void andAfterTheUpgradeIsDeclaredFinished(@TempDir Path folder) {
+  void aPaddedRequestOfTheFirstReleaseIsFoundAfterTheUpgradeIsDeclaredFinished(
+      @TempDir Path folder) {
     TxId paid = paidUnderTheFirstRelease("INV-1   ", folder);
     Request request = request("INV-1", new Operation.Inline(_ -> {}));
 

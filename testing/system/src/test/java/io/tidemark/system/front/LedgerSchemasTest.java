@@ -79,7 +79,7 @@ class LedgerSchemasTest {
   }
 
   @Test
-  void soHasTheSearchByReference() {
+  void theResultOfTheSearchByReferenceIsDescribed() {
     JavaType page = Json.MAPPER.constructType(ReferenceSearch.Page.class);
     assertDescribes(description.at("/components/schemas/PaymentResult"), page, "a page");
   }
