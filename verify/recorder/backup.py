@@ -1,4 +1,4 @@
-"""Reads the beginning of a backup, in the format that docs/internals/storage.md gives."""
+"""Reads the beginning of a backup, in the format that docs/internals/formats.md gives."""
 
 from io import BytesIO
 

@@ -18,10 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The one function that decides a start. {@code docs/internals/architecture.md} has its rules as a
- * table.
- */
+/** The one function that decides a start. The package's description lists its rules. */
 public final class StartRules {
   private StartRules() {}
 
