@@ -124,3 +124,50 @@ on one key for about 10 s; one run each, on a shared machine with a load of 30 t
 
 One line was not enough because 44% of retries still lost, and each loss cost another whole round. The
 last column is within that machine's noise: stages with no client transactions read 0.98 to 1.49.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [limits.md](../docs/limits.md), "Sharing a node":
+
+| Resource | Whole node |
+| --- | --- |
+| Shown heads until checked. Signatures are verified for up to 50 a second for each identity, after a burst of 100 | 4,096 |
+| Handshakes that are unfinished or fail | 50 a second from each address, after a burst of 2,048. Addresses that have never shown a good certificate share four times that, and are closed beyond it. The others, such as a load balancer's, share 400 a second more, and wait up to 2 s for their turn |
+
+A connection has up to 1,024 streams, or 64 pipelined HTTP/1.1 requests. A session with 1 MiB of replies untaken
+is not read, and at 16 MiB its short reads are refused. Long reads first wait about 10 s for room. An identity past its share of untaken replies has its feeds paused, and
+with 2,048 untaken refusals loses connections.
+
+At a follower, an identity awaits about 1 MiB of results from calls that only the leader can run, and at most 256 of them, or 256 more for each 8 ms of the round trip beyond 20. Its further writes wait.
+The leader starts none of them while it has 16 MiB of that identity's results left to send to that node.
+The leader has 512 KiB of results over 1 KiB on the way to each node, and identities take turns.
+They also wait while it is past its share of untaken replies, or of 32 MiB for results that await their commit.
+
+After a change of leader, a node serves the waiting writes in order of arrival for up to 3 s, past the gates `races` and `flood`. At all other times threads serve identities in turn:
+
+- **Executors** (4 a core, 8 to 32) run writes, and are shared by time. One for two cores, up to six, compute; the rest
+  stand in for blocked ones. An identity may hold two thirds, and a procedure half. An identity starts no further
+  call of a procedure while two have run for over 4 ms.
+- **Event loops** (3 for 8 cores, 1 to 4) answer gets of up to 24 keys and 8 KiB from memory, at most 64 in a turn.
+- **The beat.** While most of a node's requests are writes, and thousands come in a second, it reads its clients' connections at intervals. A write then waits for about eight to come: 0.25 to 1 ms, and no more than a twentieth of what a commit takes. A read waits up to 0.5 ms, and replies do not wait. As the node's cores go from 75% to 95% busy, reads, writes and replies each wait longer, by up to a third of a commit and at most 8 ms. There is no beat if commits take under 8 ms.
+- **Readers** (2 a core, 4 to 16) serve up to 1,000 rows. **Auditors** (1 for 2 cores, 2 to 6) serve larger reads, history, auditors' feeds that are behind, digests
+  and backups. While they wait for the disk, up to eight times as many work, but no more than one for each 48 MiB of heap. An identity with 64 items waiting is refused once the oldest has waited 500 ms, or 5 s for auditors.
+- **Scanners** (1 a core, up to 8, and 1 for each 192 MiB of heap) read ahead of digests and backups, at low priority. Each holds at most two pieces of about 5 MB.
+- **Feeds and events that have caught up** have two threads of their own. They get a page every 20 to 40 ms, from the last 16 spans of the log that the node has decoded, at most 32 MiB of it. Those that are behind have two more, where those that need no read go first, and the rearmost gets every other turn. They read up to 8 MiB for a page, and share the last 24 MiB.
+- **The record** keeps about 30 MB on the heap for each file that no flush has finished yet, 24 MiB of finished files' indexes, 4 MiB of their filters, and 480,000 postings, or 24 MiB of their keys, of each application's index (fewer on a heap under 1.4 GB). A scan has at most 32 of its files open.
+- **Up to 32 MiB of committed batches,** or a 32nd of the heap, wait for the live feeds, and as many for the record's index. Beyond that, each reads what it has missed from the disk.
+- **Reads of the archive** have as many threads of their own as there are auditors. One that takes over 30 s is `UNAVAILABLE`. A feed waits for its turn for as long as the queue moves, and sends heartbeats meanwhile. A statement of retired entries looks into every later file of the index, so from a bucket an old one can take many pages.
+
+Writes that keep to their [credit](../docs/internals/architecture.md#credit) are refused for load only once they have [waited too long](../docs/limits.md#waits), or if the [window](../docs/limits.md#store-and-history) or the [line for a key](../docs/transactions.md#lost-races) is full. HTTPS and unary calls have no credit, so a write there is refused at once while its identity's oldest has waited a second for its turn.
+Writes wait in the client while their identity has 256 KiB more queued on the node than under way, or half as much once one has
+waited 20 ms. They wait on the node while:
+
+- it has used its credit (a share of 64 MiB or a quarter of the window's room, less twelve times the sequencer's queue), or the identity its share;
+- it has 1 MiB more on the way to the leader than its rate needs, or is 40,000 versions behind. After a second that far behind, or stuck, it refuses them;
+- the identity floods: it has a quarter more writes under way than all others, and 1,024 more than its rate needs;
+- the leader runs over a sixteenth of the identity's writes, and it has used its *race window* of unanswered ones. Each such run
+  sets that from its use: to four times as many (at least 256, and at most 1,500 more) on a calm leader, or else to what keeps the line there at 30 ms and the core thread
+  at most 70 to 96% busy, the lower the more of its writes the leader runs. It is at least 4, and up to 2 more for each millisecond of the round trip.
+  A pulse may pass the window by as many writes as the identity started without a queue in about the last 2 s.

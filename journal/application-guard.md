@@ -47,3 +47,9 @@ From [procedures.md](../docs/procedures.md), "Finding what is slow":
 
 - In `tidemark hot`, members see only keys that they may read, both with the Pending writes and without. A read rule that throws hides its key.
 - A listed application's first version does not wait for a minority that is down.
+
+From [limits.md](../docs/limits.md), "Applications":
+
+- One call of such a function may take 2 s, not counting a pause of the node or waits for a processor. Loading a jar may take 30 s.
+- A call that overruns is interrupted, and is stopped after 20 s. The function then fails at once on that row or key for 30 s, and twice as long after each further overrun, up to an hour.
+- Calls of over 50 ms may take a tenth of one thread's time. A function that is 2.5 s beyond that fails at once for 30 s, unless it is a sweep's. Any function fails while four of its calls have not returned.

@@ -58,3 +58,40 @@ Counts of keys alone, as in `ForgottenPayments` and `Contention`, are bounded by
 It first ran with 340 MiB, which is a third of a 1 GiB machine. Without an archive that passed. With one, a node died at the 19th transaction. The table above had called the archiver's four chunks bounded, and they were: but each may pass its 8 MiB by a whole entry, and exists three or four times while it is encoded, encrypted and read back. That was 150 MiB of the dump. Their number now follows the heap.
 
 The node then died at the 55th, with no culprit: the window had 95 MiB, and a dozen readers each held one or two batches. A heap of 40 such transactions is too small for that many stages, so the manual states 512 MiB.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [limits.md](../docs/limits.md), "Requests, the store and replication":
+
+| What | Limit |
+| --- | --- |
+| Earlier terms whose commits a Java client remembers, so that it never calls them Invalid | The last 64 in which it saw one |
+| An act's details in the [audit trail](../docs/audit-trail.md); one identity's uncommitted acts on a node | Cut to 4 KiB; 256 |
+| One run of a procedure | 5 s, not counting a pause of its node, or up to 245 s that a query waits for a processor. It is then refused and [interrupted](../docs/transactions.md#procedures), and is stopped after 50 s |
+| Pages of auditors' long scans that a node has read ahead | 8 to 48 by the size of its heap, for 30 s |
+| The jars of one version of an application, in the state | 48 MiB, in pieces of 256 KiB. Pieces of an unfinished upload are deleted by the first deployment a day later |
+| The window | 500,000 versions, and a third of the heap up to 1 GiB (a fifth of one under 1.5 GiB, and a tenth under 448 MiB). When full, writes are refused and reads go on |
+| The record's tree in memory | 16 to 64 tiles of 8,192 rows, at 0.65 MB each. When all are full, hashing waits, and commits go on |
+| A page of a receipt | 256 rows, and it ends after 512 KiB of them. A request names up to 16 notaries, and an identity may have 1,024 open on a node |
+| Heads that are being countersigned | The last 64, each with up to 1,024 notaries' lines; 2,048 waiting messages |
+| Cached heads of queues | 1,024 of 16 KiB |
+| Drained and not yet flushed | Two buffers, each of 64 layers, 10 s, and [up to 512 MiB](../docs/internals/storage.md#memory). When both are full, the drain waits |
+| Log kept for followers and feeds | 32 GiB (`log_disk`), and no more than is free. More is kept for a replica that is copying the state, until 10 min of silence |
+| One log entry | Sealed at 256 KiB; never over 64 MiB |
+| One proposal | Sent at 256 writes or 128 KiB, or when no more writes wait. While writes stream in, they are as far apart as the leader's entries, from 0.25 to 1.5 ms |
+| A proposal or answer that travels uncompressed | Two packets, and between regions at most 8 KiB |
+| One batch of an executor | 64 writes. It is taken back from a run that lasts over 2 ms. An identity can exceed its credit and its awaited results by one batch for each executor that computes |
+| Sent to one follower and not yet on its disk | 32 MiB |
+| Committed log cached in memory | 64 MiB, and a 32nd of the heap |
+| Waits for IDs on one node | 500,000 |
+| Signatures of shown heads that are remembered as checked | 256 |
+| Heads that wait for a node to catch up | 4,096, for 2 s each |
+| Old heads that a node checks for its peers. An asker waits 1 s for the answer | 512 |
+| [Floors](../docs/internals/consensus.md#floors) that a node keeps | 64. Beyond that it keeps the first, the last and any that shows a fork |
+| Client tokens of one identity with Pending writes, on one node | 255, and those whose first write is under way. Further tokens are answered once their writes are final |
+| Client tokens of all identities that only have unacknowledged [notices](../docs/api.md#reads), on one node | 65,536. No notice is ever dropped, so further ones count towards their identity's 255 |
+| Queued on one peer connection | 1 to 32 MiB, by its lane |
+| Read from one peer connection in a step | 256 KiB. It is not read while its message waits behind 8 MiB of others to be expanded |
+| Checkpoints that a node gives while it commits | 320 MiB/s |

@@ -59,3 +59,14 @@ On a simulated clock (`RaceTest`), with a copy that is expected to take 1,200 s:
 In one run of three nodes on ten quiet cores, with a million accounts and the archive in a folder, a node had missed 600,000 transfers. It replayed and installed them in 3.2 s, which is 5.4 µs for each with cold code, and was ready 7.1 s after its start.
 
 `ArchiveRepairIT` has a real node catch up in this way, and then again from a peer with the archive gone. The simulator does not run this path.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [storage.md](../docs/internals/storage.md), "Catching up":
+
+A node that is behind its peers' logs replays the archive's log on its own state, or copies a peer's. It begins with the way
+that should be quicker, at 6 µs for a missed transaction and 320 MiB a second for a copy. It then measures its pace, and changes ways once the other would
+end sooner. A way gets 4 s to show its pace while any other member is out of reach, and otherwise 30 s. An interrupted copy goes on from its last MiB,
+or after a restart from its last whole file.

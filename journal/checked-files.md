@@ -33,3 +33,27 @@ Expired files were held too, for up to a second, and two cases of `RecordTest` f
 
 Each flush makes one more small synced write and lists the files a few more times. A compaction's old files stay for about a second longer, and in an embedded store until its next commit.
 After a flush's bad file of values, the storage is now opened again, as after a bad table. None of this was timed.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [storage.md](../docs/internals/storage.md), "Failures":
+
+| Condition | The engine reports |
+| --- | --- |
+| Under 32 MiB free, or no space or quota for a flush or a compaction that writes wait for | `DISK_FULL`. It keeps answering reads, and resumes when space returns |
+| A bad checksum, a missing file or an unreadable sector, also one that keeps a file from being opened | `DAMAGED`. The node [replaces that file of the record, or else its state,](../docs/operations.md#damaged-data) from a peer or the archive |
+| An unknown format number | `UNKNOWN_FORMAT`, and leaves the folder alone |
+| Any other I/O error | `FAILED`, and the node stops |
+
+The engine buffers no more than the disk has room for, and the log leaves it that room and 16 MiB. So expired
+history goes even when it has filled the disk.
+
+Each file that a flush or a compaction writes is read back, and so is each that a node fetches. If the disk has stored one wrongly, it is written again. For large values and some tables the node
+must open its storage again for that, and it stops at the third in ten minutes. An embedded store's commit throws instead, and the store must be opened again.
+A compaction's old files stay until then, which is about a second longer on a node, and until the next commit in an embedded store.
+
+A start checks its list of files against `reach`, and deletes nothing if the list ends too early. Each node checks its files' checksums at most twice a day, at 8 MiB a second or as much faster as it takes to finish in a day, and its list of them every 30 s. A checkpoint replaces
+nothing until every file has matched its checksum and the whole has been opened once. A node whose file
+fails at a peer is told, and repairs itself.

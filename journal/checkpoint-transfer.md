@@ -62,3 +62,18 @@ Fetching from several sources at once was rejected: replicas flush at random poi
 
 **Pins across an install.** Asking the source to keep the pinned history fails, since the node was cut off and the source has reclaimed it. Delaying the
 install would let one auditor keep a voter out. So the old state stays open, as links, until its pins end. The disk already had room for both.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [formats.md](../docs/internals/formats.md), "Checkpoints":
+
+A replica that needs trimmed entries, and [does not replay them from the archive](../docs/internals/storage.md#catching-up), pulls a checkpoint of another's engine, preferring its own region,
+then a follower, then the nearest. A node that is committing gives it at a bounded rate, and one with
+under 512 MiB free gives none. It fetches no file of the record that it has itself. Every file is verified before anything is replaced.
+
+Members keep the log that the receiver will need, for ten minutes after it last asked. After a longer
+pause it takes a new checkpoint, and keeps the files that the two share. It needs room beside its old
+state. Without, it reads the checkpoint through once to check it. Then it deletes `damaged/` and, once all other
+members are up, its own state. If that would not do, it logs how much is missing, and tries every 30 s.

@@ -104,3 +104,32 @@ overstate the gain. On lightly loaded followers both collectors took about 12%. 
 176 at most, with one full collection of 103 ms on one node, against a lease of 400. It probably cannot use the start's class cache, which is made
 with ZGC. In a heap of 3 GiB it [gains nothing](replica-cost.md#what-was-not), so larger nodes keep ZGC.
 The data was only 1.2 times memory: 60,000 a second at a ratio of 12 has not been shown.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [storage.md](../docs/internals/storage.md), "Memory":
+
+A node sizes itself from the machine's memory, or the limit of its control group, which also counts the
+page cache. The heap takes a third, up to 3 GiB. A leader keeps up to four million counters in a tenth of it, if they are `SMALL` and their key and table name have at most 45 bytes. The engine takes up to half of what is left after the heap and 0.5 GiB
+for the JVM, which is 14 GiB of 32, or `budget.memory` if that is set and is less. The node logs both at its start.
+
+Members whose URLs name the same host each count on an equal part of its memory, but on no less than 1 GiB for the
+engine. Set `budget.memory` if anything else shares the machine. A stream of transactions of the largest size needs a heap of 512 MiB.
+
+| The engine's share | Use |
+| --- | --- |
+| A third of the first 4 GiB, and two thirds of the rest | The hot cache of `SMALL` rows. It is filled in the background after a start, in about five minutes for 100 million accounts, and grows with the rows. A ledger counter takes about 36 bytes |
+| A quarter up to 256 MiB, or a sixteenth up to 512 MiB if that is more | A write buffer, and as much for the one being flushed. A backup or a digest holds two more |
+| A sixth | The caches of `LARGE` values that were lately read or written |
+| A quarter of the rest | The filter of undated request IDs |
+| A tenth of the same | The filter of remembered keys |
+| A twentieth of the same | The filter of keys in `APPEND` tables. It is not used if those take over 8 GiB at the start |
+| The rest | The cache of blocks, indexes and filters |
+
+No limit depends on the number of keys. Allow 3 GiB beyond the heap and the budget, for what the allocator
+keeps; a node with under 8 GiB hands that back. With under 4 GiB it uses the G1 collector, which
+pauses for about 10 ms and rarely for 200. Further memory serves as page cache. Under a limit of
+fewer than 262,144 open files, the engine uses a quarter of it at most.
+Each flush may add a file of large values, so open files rise for hours under a light load. If the disk has room, the engine joins those files once there are more than 1,000, plus one for each 2 MiB in them.

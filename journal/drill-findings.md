@@ -75,3 +75,59 @@ now waits, for up to 8 s, until the successor keeps up, and only then pauses wri
 On separate machines, `drill observe` once reported that the cluster had not come back after a power
 cut on all seven nodes. It had. The drill chose which nodes to wait for with one round of status
 calls, all of which failed, and then waited for an empty set. It now waits for every node.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [testing.md](../docs/internals/testing.md), "Drills":
+
+| Drill | What happens |
+| --- | --- |
+| `failover` | The leader is frozen, then cut off while clients still reach it, then killed. If no probe was told Invalid, the cut is played again, at most twice, and counted in `rounds_replayed` |
+| `rollback` | The leader's region is throttled until it is `--depth` versions ahead, then cut off: once with the leader alive, once killed. A round that undoes fewer is played again, at most twice, and counted in `rounds_replayed`. It fails if the throttled leader stops leading, unless the machine starved the nodes or the links for half a lease. Up to ten such rounds are played again, and counted in `rounds_starved` |
+| `region-loss` | The largest region falls silent and loses power, then returns |
+| `no-majority` | A majority is cut off, then killed |
+| `old-disk` | A bare majority commits. One of it returns with an empty, restored, torn or bit-flipped disk, and meets only the nodes that lack those commits |
+| `chaos` | Overlapping kills, power cuts, pauses, cuts of every kind, loss, throttling, hand-overs, and wiped, slow, stalled and full disks |
+| `grey` | Under the traffic and links of `bench contended`, one at a time: a slow disk on a follower and on the leader, a full disk, a stepped clock, 2% loss, narrow links at the leader, a follower that hears nothing, a leader cut from a minority, an emptied follower, and a starved follower and leader. It reports `done_in_5s_share`, and for each fault the `recovery_s` from its end until 99% of writes have under 300 ms of excess, and what the nodes were `limited_by`. `--faults` picks some |
+| `operations` | Leadership is handed over, every node restarts with a new certificate, and a machine is replaced |
+| `design-size` | Market close with everything on, while nodes restart, are replaced, fall silent and starve |
+| `observe` | It loads and judges the cluster in `--cluster cluster.json` while you break it. Every node must be back by the end |
+
+A round of `failover` or `rollback` may begin amid the last one's backlog, which then counts in its figures.
+So does the backlog of a cold start: under heavy traffic, give seven nodes on one machine `--warm-up 60`. With `--pending`, transfers take their Pending IDs, so that thousands wait for a rollback's verdict.
+
+On one machine, a power cut kills the process and wipes its witness, but the page cache survives. Only
+the simulator, and `observe` on separate machines, see unsynced writes dropped. Slow and full disks need
+a C compiler, and are otherwise left out.
+
+A *starved* node gets a third of the processor time that it used in the second before, and is frozen whenever it has overdrawn that.
+`tidemark fault starve NODE` does the same to a node of the demo, until `fault resume NODE` or `fault heal`.
+With `--cores 3`, each node of a drill has three cores of its own, so that what one lacks does not go to the others.
+
+#### At the design size
+
+```sh
+bin/tidemark drill design-size --accounts 200000 --rate 20000
+bin/tidemark drill design-size --accounts 100000000 --cluster cluster.json
+```
+
+It opens the accounts with 16 bytes of details each, so that 100 million make 300 million keys. The load then jumps from 4/9 of the rate to all of it,
+with an archive, every bank's events and an auditor. It plays `restarted_follower`, `replaced_replica`, `silent_leader`, `silent_region`, `starved_follower` and `starved_leader`, or those in `--faults`.
+The replaced replica starts on an empty disk, and must give the statement and the receipt of a payment from before it joined. Any node that dies unasked fails the drill.
+
+A running cluster needs an archive. The drill prints each fault for you to cause in a line with `NOW:`, and waits until the node falls silent. It cannot see starvation, so cause that at once.
+
+`healthy` has the delays before any fault, and `new_replica` the seconds until that node served and proved. `recovery_s` counts from the gap in commits if the leader was lost, and otherwise from the fault's end.
+Above 2,000 writes a second, the payment rows of 5% of the banks are read back. Every balance and event is checked at any rate.
+
+#### How a drill judges
+
+Probes on every node write, race, read, resend, follow the feed and ask for statuses. They never retry, and
+go on while their node is cut off. The checker sees only what they sent and received, and when. It replays
+the Committed transactions in ID order, and holds every answer against that replay and
+[guarantees](../docs/guarantees.md) 1 to 10. `CheckerTest` has a faulty history for each kind of violation.
+
+The bank traffic has its own check: each balance must equal what the replies imply, and all replicas
+must have the same digest.

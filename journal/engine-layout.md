@@ -87,3 +87,32 @@ the engine's alone, with no log to replay. These balances are all equal, so they
 
 Checked on a real 500 MB file system, both when the engine's own reserve refuses first and when a flush
 runs out of space. Reads went on, writing resumed within 0.7 s of space returning, and the state matched the model's.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [storage.md](../docs/internals/storage.md), "Table layouts":
+
+Every 200 ms the *drain* copies the newly committed writes into a write buffer, which has one row for each key. It is sorted and *flushed* to files
+when full, or after 10 s. After a crash the log replays at most two buffers, each of up to about
+a million ledger transactions. Flushes, compactions and deletes are paced, so that the log's syncs do not wait.
+
+Writes wait while one kind of data has 60 files that compaction has yet to reach (1,000 for `APPEND`
+tables and undated request IDs). `status` then names the storage engine as the limit.
+
+Once a table holds data, its layout can change only from `APPEND` to `RECORD`.
+
+- **`SMALL`** is for values of a few dozen bytes that change often. Rows of up to about 190 bytes, with
+  key and table name, stay in the *hot cache*. Every replica writes through it, so a new leader starts warm.
+- **`LARGE`** is for values that change seldom. From 512 bytes they lie in separate files. Every replica
+  reads a value that is replaced, unless at most 64 bytes of it differ.
+- **`APPEND`** is for rows that are written once. Prefer keys of the form `owner/ID` or `owner/other/ID`,
+  with ascending IDs: for up to 4,096 owners, such a key is known to be new without a look-up.
+- **`RECORD`** is [stored apart](../docs/internals/storage.md#the-record), and takes only appends. The others accept any write.
+
+Scans learn to jump stretches of deleted keys, so a queue does not slow down with age. A layout gives
+its space back once a quarter of its keys are deletes, or 15% of its bytes are replaced large values.
+Above about 50,000 payments a second, or 24 MB of writes, more files gather between compactions. If the disk has twice the
+layout's size and 8 GiB free, up to half of the layout, or 1 GiB, may then be dead.
+Giving space back waits for any backup, and `APPEND` tables need twice their size in free disk for it.

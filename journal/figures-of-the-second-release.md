@@ -52,7 +52,7 @@ The later commit `3093f77` gave an excess p99 of 19; 20 ms in the same way, and 
 
 ## Beside Aeron Cluster
 
-[The peer](../docs/internals/benchmarks.md#the-peers) ran on the seven machines and their links, with syncing on and paced as its README advises, for one run.
+[The peer](../docs/internals/testing.md#the-peers) ran on the seven machines and their links, with syncing on and paced as its README advises, for one run.
 It keeps all state in memory, and has no TLS and no reads.
 
 | Rate | Its excess p50 and p99, ms | The median run of `9f53f23e` |

@@ -77,3 +77,20 @@ From [operations.md](../docs/operations.md), "When commits are missing":
 
 - When the node that holds missing commits returns, the cluster goes on by itself, unless that holder remembers that a majority of the disks once held more. Those may have had later commits too, so `status` then asks for `recover`.
 - Only the last commits of a [lost majority](../docs/operations.md#recover-from-a-lost-majority) need no naming, if the archive lacks them too, and either an intact disk or every voter answers.
+
+From [consensus.md](../docs/internals/consensus.md), "Floors":
+
+| A head | Effect |
+| --- | --- |
+| Has been missing from a majority for 1 s | The nodes stop serving. When a voter that holds it returns, that one is elected, and the cluster goes on. If it remembers that a majority of the disks held more than they do now, the cluster waits for an operator |
+
+- A node that has heard no leader since it started stands only 2 s after its client port has opened, so
+  that clients can show their heads first. A failover does not wait.
+- A roll call ends only once the node has read the archive, or an operator has waived that. Elections and commits never wait for it.
+- A floor goes into the vote file after 1 s, and at once if it shows a fork or a client shows it to a node with no leader.
+- If the candidate or one of its voters has held no lease since it started, or since a pause of 2 s, the election takes its term from the median of the voters' dates: one term a second since 1970.
+  So a cluster that has gone back issues no ID again, unless its wall clocks went back too, or a recovery or restore has put its terms above the date.
+- In case it does, the first entry of each term has a nonce, and
+  nodes keep the running hash after it for ever, at 8 bytes a term. That tells two elections of one term apart after the log is trimmed.
+- Machines that are resumed with their memory hold no election. So a node also [keeps a hash](../docs/internals/formats.md) of each entry that it trims, and compares old heads with those. A node that lacks the hash, as after a rebuild, asks its peers, and believes only one whose log contains its own.
+- `recover` commits a *break*, which begins a new *epoch* of the history and gives up the floors of earlier terms. After a fork, no node serves before that.

@@ -61,3 +61,12 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [operations.md](../docs/operations.md), "Found it":
 
 - `tidemark found` signs an order that names each node's disk. The order's hash is the *history ID*, which the cluster's folder, the archive and clients remember.
+
+From [consensus.md](../docs/internals/consensus.md), "Founding":
+
+Each data folder has a random *disk ID*, which is drawn again when the folder is emptied or copied. An administrator's
+[*founding order*](../docs/operations.md#found-it) names the cluster and every member's disk. After a restore it also names the restored disk, where its log ends, and the parent history.
+
+A node takes an order up once, and only if the order describes its disk exactly and no witness or logbook shows that the node has run. Its disk is then intact,
+while every other empty disk is lost. The cluster starts by roll call, so all its members must be up once. The first entry carries the order's hash as the history ID.
+Without an order, no node writes a first entry, even under `recover`. Nodes restored at different points ignore each other.

@@ -86,3 +86,14 @@ From [api.md](../docs/api.md), "Writes":
 
 - A request that changes anything is `BAD_REQUEST` if it has `If-Match` or another `If-` header, `Content-Range`, a `Content-Encoding`, a `Transfer-Encoding` other than `chunked`, or a header that overrides its method.
 - Over HTTP/1.1 a request ID cannot have a `?`, since generated clients and the JDK's send that for any letter that is not ASCII.
+
+From [architecture.md](../docs/internals/architecture.md), "The path of a read":
+
+| | Thread | Class | What happens |
+| --- | --- | --- | --- |
+| 1 | `front` | `Operations`, `Reads`, `ReadVersions` | A revoked or expired certificate is refused. The request's view chooses a version. The read waits, without a thread, until this node has any ID that it names. A linearizable read first asks the leader for its watermark |
+| 2 | `front` | `MemoryReads` | A small get of the caller's own keys is read on the spot, if the window, a write buffer or the hot cache has every row and no revocation or change of tables is new. It goes on at step 4 |
+| 3 | `reader` or `auditor` | `ReadRights` | Any other read waits for its identity's turn and opens a snapshot. The application's rules decide by the state at the watermark, and also by the data's version if that is newer |
+| 4 | The same | `PendingWrites` | A current read fails if it could lack a write that this node answered as Pending to the same caller |
+| 5 | The same | `ReadVersions` | After the rows are read, the latest replica status must still allow their version to be shown |
+| 6 | `front` | `Outbox` | The reply leaves |

@@ -97,3 +97,33 @@ the kernel is only a fifth or so. A node therefore gets cheaper for each write a
 - **"The simulator runs the batches, since it runs the proposer."** Its host said that runs always block, so every batch was one write. That showed only when the test of a recall passed with the recall taken out.
   Its executors now take batches, and `recalled-write-runs-twice` is planted there.
 - **"A wake-up costs 12 µs."** That is the kernel's part. The caches that the thread finds empty cost several times more.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [architecture.md](../docs/internals/architecture.md), "Threads":
+
+| Thread | Does | Waits for disk |
+| --- | --- | --- |
+| `core` | Owns `Replica`: consensus, the sequencer, the log's tail and the window's writing side. It also reads the write path's connections to other nodes | Never |
+| `core-relief` | Takes `Replica` over from `core`, which then only reads the connections. That begins when a follower's `core` is 60% busy, or a leader's is 92% busy although `peer-packer` helps | Never |
+| `front` | Own the connections to clients. While writes stream in, they keep a [beat](../docs/limits.md#sharing-a-node), and the first runs all the event loops for as long as it keeps up | Never |
+| `peer-setup`, `peer-calls`, `peer-packer` | Connect to other nodes; carry checkpoints and forwarded requests; compress entries of 48 transactions or more, compress and expand large messages, and smaller ones once the leader's `core` is 92% busy | Never |
+| `executor`, `rerun` | Run procedures on snapshots | Yes |
+| `read-ahead` | Fetch up to 4 MiB that the later calls of a long rerun are expected to read | Yes |
+| `reader`, `auditor` | Serve short and long reads | Yes |
+| `feed`, `feed-reader`, `archive-reader` | Serve live feeds; feeds that are behind; the reads that need the archive | Yes |
+| `log-writer`, `log-filler`, `log-reader` | Sync the log; fill its next segment in advance; read old entries for lagging followers | Yes |
+| `drain`, `flush` | Write to the engine. `drain-record` appends to the record under a backlog, `flush-record` syncs it, and `flush-helper` writes the request IDs. RocksDB compacts on threads of its own | Yes |
+| `answerer` | Does the `Proposer`'s work in place of `core`, on a leader that serves many clients | Never |
+| `rehearsal` | Sequences a sample of a follower's runs, and some rare kinds of write, into a scratch store, so that the leader's code is compiled | Yes |
+
+Each chore, such as `archive`, `transfer`, `scrub`, `logbook`, `pending`, `vitals` or `sealer`, has a thread of that name. Each application with sweeps has a `sweeper`.
+Apart from its procedures, a jar's code runs on `application` threads, while the thread that asked waits in a `Guard` for [a limited time](../docs/limits.md#applications).
+Readers, spare executors, compactions and the optimising compiler run at a lower priority (nice 7) and auditors lower still (14), so a node short
+of CPU settles payments first. A node that takes 30% of the cores that it may use also raises `core`, the packer and the log's writer to nice -10. While cores are left and the drain keeps up, it then
+keeps its background threads in the idle scheduling class. Both need `LimitNICE=-10`, which the unit file sets.
+
+The `Proposer` has no thread. Whoever brings it something does its work under one lock, and `core` runs its timers.
+Only executors wait for that lock, once for each batch. Any other thread that finds it held leaves its input for the holder.

@@ -60,3 +60,24 @@ and a reader passes over those that are too young (50da8e0). [Long scans](long-s
 It has a price. A get goes back from write to write through the runs, and forward from the version by
 turns, and may now read a block in each tier. At 15 million transactions back it takes 590 to 760 µs,
 where it took 185.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [storage.md](../docs/internals/storage.md), "History":
+
+Each node drops history that is older than `budget.history_retention`, unless it is pinned. Beyond
+`budget.history_disk`, counted before compression, the oldest goes, pinned or not, and all goes if one
+batch replaces more than that. A version that is gone, also in the middle of a scan, gives `TOO_OLD`,
+which names the oldest available.
+
+A *pin* keeps one version, and the log after it, on the node that granted it. Within 2 s the nodes in touch keep them too, so they outlast
+a repair or a copy of that node's state. Its lease is 1 minute by default and 10 at most, and can be renewed without end. It also ends when the
+disk budget overtakes it, or a copy of the state meets a disk with under 2 GiB free and no peer has the version. If its node fails, pin the same version on any node, and go on from the last key.
+If only a damaged state has the version, that is kept beside the new one, and gives the rows that it still can. A pin that is 2 s old outlasts a restart, which renews it for 10 minutes. The other nodes keep its version for that long even if its node returns with an empty disk.
+After a release the nodes keep the version for 10 s more, so that a pin can move.
+
+A *digest* is the SHA-256 hash of every key, value and version at one version, less what is past the
+[horizon](../docs/internals/storage.md#periods). A *backup* holds the same rows and ends with that hash. It has no history.
+Each node of 0.1.0 swept its request IDs at its own pace. So a digest leaves those out. A backup and its hash always have them.

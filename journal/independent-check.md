@@ -212,3 +212,20 @@ The load's books balanced in the first three. So did an audit after the restore.
 A cluster of three was upgraded from 0.1.0 under 4,000 writes a second by the changelog's steps. The old Java client's load ran through
 the stop and balanced its books. Old request IDs, revocations and history held, and the old example's jar and its five tests worked.
 The old *command* cannot take a backup from new nodes, nor read new payment rows in `scan` and `ledger audit --full`, so it must be upgraded too.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [guarantees.md](../docs/guarantees.md), "The outside check":
+
+- Use a test cluster. Each run issues five certificates, so it needs `certs/ca.key`, and leaves
+  rows in the tables `verify` and `verify-tallies`, accounts in the currency `VFY`, and closed cycles. `--faults` wipes and
+  damages data folders. It expects the default `request_retention`.
+- End your own faults before it ends. Every node must answer within `--settle` seconds (180).
+- `no-majority`, `lost-disk` and `lost-majority` are judged only under its own faults, so excuse them
+  under yours. `backup` needs `--backups`, and judges a backup's version and its first 2 MiB.
+- With `--restored NEW/cluster.json` it names an ID halfway. Destroy the cluster once that is archived, and
+  [restore](../docs/backup.md#restore) to it when the check says that it is waiting. It then judges both clusters as one history.
+- It does not cover changes of members or clock drift.
+  It tests that members are kept apart only in queries. It counts the signatures on a receipt, takes every node for a voter, and does not verify them.

@@ -53,3 +53,18 @@ With all 180 feeds on one node at 20,000 a second, `feed` takes 8 µs a transact
 | Waking, waiting, heads and sizes, for each page | Most of the rest |
 
 What is left to gain is about 1 µs: no check for a record whose names are known, and events that are kept in their wire form, which would spare the client port a third of its work on a page.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [architecture.md](../docs/internals/architecture.md), "The path of an event":
+
+| | Thread | Class | What happens |
+| --- | --- | --- | --- |
+| 1 | `core` | `CommitQueue` | A batch that is Committed, and on this node's disk, is queued as it is |
+| 2 | `tail` | `CommittedTail` | Every 20 to 40 ms, the new batches are decoded once, and the feeds that they may concern are woken |
+| 3 | `feed` | `Feed`, `Viewer` | The first feed routes the rows by owner. Each takes those of the owners that its caller may read. An event's JSON is written once |
+| 4 | `front` | `HttpPump`, `GrpcPump` | The page leaves in one write |
+
+A feed that is further behind reads the log on a `feed-reader` thread, or an `auditor` if it shows everything, and the archive on an `archive-reader`. The `indexer` thread gets the same batches as `tail`, and keeps [the record's index](../docs/internals/storage.md#the-records-index).

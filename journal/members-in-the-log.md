@@ -136,3 +136,12 @@ From [operations.md](../docs/operations.md), "Change the machines":
 - `promote` can refuse while a voter has been down since before the node was added. Start that voter, or remove it first.
 - `member remove` refuses if too few voters would be working and keeping up, and warns if fewer failures can be survived.
 - `status`, `compare` and `remove` know a member that only the log lists, as after a `recover` that lost its removal. Its region and address are empty.
+
+From [consensus.md](../docs/internals/consensus.md), "Members":
+
+Every member takes the log and serves. A *non-voter* does nothing more. A voter's replacement is *joining* until it has caught up.
+Any new voter is first *staging*: it must answer roll calls, but counts in no majority until its own disk holds that list. A change adds or removes one voter,
+and waits until the last is committed. A promotion to an odd number of voters is refused until every voter has heard of all the others, so that old images of a minority cannot hide the growth. A leader never removes itself. A removed node is told, and keeps a [floor](../docs/internals/consensus.md#floors) that it lacks, so that its log cannot pass for the latest.
+
+Before an even number of voters loses one, the leader commits a list that marks it as *leaving*. It still votes, so the old majority learns of the removal before it takes effect.
+A roll call counts lost disks both with and without the leaving voter. For example, if b is leaving the voters a and b, then the loss of a's disk makes the cluster wait for an operator.

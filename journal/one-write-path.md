@@ -148,3 +148,67 @@ old process's numbers are far above the new one's by then. `WritePathTest` cover
 
 The simulator used to learn which request a transaction was from the answers. Answers can now be lost,
 so it reads that from the log's entries, which is also the stronger check.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [architecture.md](../docs/internals/architecture.md), "The path of a transfer":
+
+| | Node, thread | Class | What happens |
+| --- | --- | --- | --- |
+| 1 | Client, the caller's | `TidemarkClient` | The call is handed to the client's loop |
+| 2 | Client, its loop | `Scheduler`, `Link` | The write is sent if its session has credit. A backlog waits here, in order |
+| 3 | F, `front` | `Session` or `HttpApi`, `WriteCall` | The certificate names the caller, who must not be revoked, and whose share of the memory is charged. All writes that the event loop has read in one turn go to the `Proposer` together |
+| 4 | F, `executor` | `Dispatcher`, `Runner`, `Preparer` | The executor takes a batch, in which identities have turns as far as the [gates](../docs/runbooks.md#overload) allow. Each request ID is looked up and each procedure runs on a snapshot; all disk reads happen here. The executor sends the runs as one `Proposal`. While writes stream in and `front` has no beat, it then rests, so that the next ones share a proposal. A write on an idle node waits for nothing |
+| 5 | L, `core` | `WritePath`, `Sequencer` | A repeated proposal is dropped. Reads are validated, bounds are checked, and IDs and a [date](../docs/time.md#dates) are given. The writes enter the window, **Pending**, and the log. Under load, entries are on average [0.5 to 2 ms apart](../docs/internals/consensus.md#routes) |
+| 6 | L, `core` or `peer-packer` | `ConsensusLanes` | The entry is encoded, and sent [straight or through relays](../docs/internals/consensus.md#routes). `core` also sends F the IDs and new credit |
+| 7 | F, `core` | `Proposer`, `Replies` | The write now waits under its ID. A client that asked for Pending is answered, as in steps 14 to 16, once F has applied the entry |
+| 8 | A relay, `core` | `ConsensusLanes` | It passes the entry on before it expands its own copy |
+| 9 | V, `core` | `Follower`, `Applier` | The entry is expanded, there or on `peer-packer`, and is added to the log and the window |
+| 10 | V, `log-writer` | `LogWriter` | It is synced |
+| 11 | V, `core` | `Follower` | It is acknowledged |
+| 12 | L, `core` | `Leader`, `ProposalDeduplicator` | A majority has it, so the watermark moves: **Committed**. F is sent the watermark |
+| 13 | F, `core` | `Proposer`, `Replies` | The watermark settles the write. If the client reads from F without naming its ID, this waits until F has applied the commit |
+| 14 | F, `front` | `WriteCall`, `Outbox` | Each event loop is woken once for all that the watermark settled, and sends each session one message |
+| 15 | Client, its loop | `Link` | The reply is matched with its call |
+| 16 | Client, the caller's | `TidemarkClient` | The call returns |
+
+Between nodes, `core` reads the sockets, and whichever thread has a message encrypts and writes it. Later, on every node,
+the `drain` thread moves committed writes to the engine, coalesced by key.
+
+A transfer reads nothing: it adds to four counters, and step 5 checks the funds. L keeps the counters that it wrote in its term, and F can tell which from
+the log, so step 4 fetches only the others. If F was wrong, L looks in its caches, or else returns the run. A procedure that did
+read, and [lost a race](../docs/transactions.md#lost-races), leaves its batch and runs again on L with its keys
+reserved. A write that F cannot run early travels in the batch as a request, and L's proposer runs it.
+
+Every run reaches the sequencer in one *flat form*: bytes that list what it read and would write. The sequencer validates them where they lie, as a `FlatRun`,
+and copies from them into the window and the entry. Record rows stay in the entry, where the window finds them by their sequence numbers. A follower's run becomes objects on L only if it has to wait or does not end as it was proposed. The
+leader's own runs, reruns and the embedded store use the same form and the same validator.
+
+#### Credit
+
+| Who grants | To whom | How much |
+| --- | --- | --- |
+| The leader, with each answer | Each node | An equal part of the least room in its window, log and replication, less what waits for the sequencer |
+| A node's proposer | Each identity, in turn | No more than is still free. A write is charged by the bytes that its run came to |
+| A node, with each message | Each session | Enough to keep the identity's queue short |
+
+Credit never holds up a read or a status question. [Limits](../docs/limits.md#sharing-a-node) has the figures.
+
+#### When the leader changes
+
+A proposal is named by its term, its proposer's boot and its number. One that is overdue is sent again,
+and the leader of that term drops repeats. Once a later term has a commit, the proposer settles what
+was never answered. After a hand-over it first waits up to 1.5 s for the old leader's answers.
+
+| The write | Becomes |
+| --- | --- |
+| Was sent after the point at which the old term's log ended, or was returned by the old leader | Offered to the new leader |
+| Otherwise, has a request ID | Offered again. If the log turns out to have it, `UNKNOWN`, and a resend gets its outcome |
+| Otherwise | `UNKNOWN` |
+
+A write that was left unanswered is never refused afterwards, only `UNKNOWN`. One whose ID the proposer
+knows is never offered again: its client is told Committed or Invalid.
+
+Above, F is the follower to which the client writes, L is the leader, and V is each voter.

@@ -78,3 +78,15 @@ writes a second, one seed; the effect on real CPU time was not measured.
 - A stalled disk was thought to show in the log. The engine can stall alone.
 
 [simulator-findings.md](simulator-findings.md) has the details.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [consensus.md](../docs/internals/consensus.md), "Roles":
+
+- `roll-call`: is unconfirmed, hears no leader, and asks all members. `status` shows the role of any node that is not yet [confirmed](../docs/internals/consensus.md#rejoining) as `unconfirmed`.
+- `waiting`: knows no leader, votes, and stands at its turn.
+- `candidate`: asks for pre-votes and then for votes, for up to 300 ms each. A vote that a slow disk sends later still counts.
+- `leader`: appends, commits and grants leases.
+- `follower`: takes one leader's log, until that is silent for 410 ms.

@@ -127,3 +127,17 @@ From [archive.md](../docs/archive.md), "Periods":
 - The writer reads each sealed [period](../docs/internals/storage.md#periods) once, and commits its *summary* to `sys.summaries`: a hash of its record, and the totals that applications make of it. Only then can the period be retired, and a writer that lacks an application's active version waits until it has it. Summaries stay for good, so `ledger audit --full` needs no archive.
 - Periods retire in order, and only once the leader has just read their log back from the archive. Where that is damaged or missing, as in an archive that was added late or begun from a backup, the leader first stores the rows themselves.
 - Under a `retention`, the age of retired rows counts from when they were archived, by the nodes' clocks, if their dates are earlier. The node that deletes them must also have run for that long since, so a stop or a new node delays it. A cluster that has taken the archive over deletes its parent's objects once a node has seen them there, unchanged, for that long.
+
+From [storage.md](../docs/internals/storage.md), "Periods":
+
+Once an hour, or twelve times in `budget.request_retention` if that is shorter, the leader *seals* the
+open period, unless it is empty. That adds a row to `sys.periods` and moves the *horizon* in `sys.horizon`,
+which says which dated request IDs may be forgotten and which periods are *retired*. Replicas delete by
+the committed horizon alone, once their history has passed it, so they agree whatever their own clocks and settings.
+
+A period is retired only once the [archive](../docs/archive.md#periods) has given back its rows and all before them, and never within the request
+retention. It then goes when it is older than `budget.record_retention`, or sooner while the leader's free disk is under a quarter of the whole, or under 1.25 times its state. So the disk stops growing while it still has room for merges and a second state. With no archive nothing is retired, nor ever are rows that 0.1.0 wrote.
+A resend from a retired period whose result had over 32 bytes gets `REQUEST_EXPIRED`, naming its ID.
+
+Periods and history go by [the clocks' time](../docs/time.md), which one wrong clock cannot move. Even a jump of all clocks retires
+nothing early, unless it lasts for a period.

@@ -89,3 +89,14 @@ From [receipts.md](../docs/receipts.md), "Old payments":
 From [receipts.md](../docs/receipts.md), "When the keys change":
 
 - A change of members waits for those signatures, and a voter that runs signs its own removal.
+
+From [architecture.md](../docs/internals/architecture.md), "The path of a receipt":
+
+| | Thread | Class | What happens |
+| --- | --- | --- | --- |
+| 1 | `tree` | `TreeFeeder`, `GrowingTree` | Every 150 ms, each node hashes the record rows that are Committed and on its own disk into a Merkle tree |
+| 2 | `tree` | `Countersigning` | About three times a second, the leader signs a head with its tree's root, and sends it to all. Each node that has come to the same root signs it too, and sends that to all |
+| 3 | `tree` | `TreeWrites` | For each *stretch* of up to 8,192 signed rows, the leader commits the few hashes that other rows' proofs need. It also commits each change of the voters' keys. No row retires before its stretch is stored |
+| 4 | `auditor` or `archive-reader` | `ReceiptIssuer`, `TreeReader` | The node reads the transaction's rows, and keeps those that the caller may read. If their hashes have left memory, it hashes their stretch again |
+
+A cluster in which nobody asks for a receipt begins its tree only at 65,536 transactions or its first seal, and then hashes the rows that it already has.

@@ -126,3 +126,27 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [backup.md](../docs/backup.md), "What is restored":
 
 - **The record is made again from the archive's log,** as far back as the nodes had it. If some of that log is lost, `--retire-damaged` retires every period through that point instead. The state is then whole.
+
+From [storage.md](../docs/internals/storage.md), "The record":
+
+The rows of `RECORD` tables, and results of over 32 bytes, are appended in commit order to the record's *files*, and never move.
+A file ends with the transaction that seals a [period](../docs/internals/storage.md#periods), or that brings it to 128 MiB or about 800,000 rows. It then gets an index by owner.
+So every replica makes the same files, and names each by its transactions and its hash. That has these uses:
+
+- A damaged file is [replaced alone](../docs/operations.md#damaged-data).
+- A node that fetches a peer's state keeps the files that it already has.
+- The [archive](../docs/archive.md#how-it-is-written) stores no file whose log it has.
+- [`compare`](../docs/backup.md#compare-replicas) only checks their checksums.
+
+A get reads one page of an index, and the row. A scan within one owner's rows looks only into the files of the time that it covers, and
+jumps over long stretches of them that lack the owner. Any other scan looks into every file. Each row is a read of its own, so a scan
+that needs many rows of a file that is not in the page cache reads that file whole.
+
+A row refers to text that it shares with a sample of its file's rows, such as the markup of a message. Text that repeats only within one row is not compressed.
+
+Some rows lie in *segments* instead, which are sorted files of RocksDB that differ between replicas, and so have none of those uses.
+They are the rows from before the last node was upgraded from 0.2.0, those of a restored backup or of a state that was put together from damaged ones, and those of an embedded store.
+
+Each node indexes the record for [statements](../docs/ledger.md#statements), and for any application that [asks](../docs/procedures.md#indexing-a-record). For each account the index has the places of its rows and their running sum, and for each [reference](../docs/ledger.md#references) its places under each of its banks. A thread adds to it about 50 ms after each commit, so a write never waits for it.
+
+The index is the node's own, in `record-index/`. No copy or backup has it, and its files leave for the [archive](../docs/archive.md#periods) when their rows retire. A node that lacks some of it, as after an upgrade or with a new disk, rebuilds it from the record, oldest first. Until then its statements are right, but read every later entry of their bank.

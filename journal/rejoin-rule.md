@@ -67,3 +67,27 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [operations.md](../docs/operations.md), "Restart and upgrade":
 
 - A node that lost only its process votes 410 ms after its start, and serves once it has caught up. One that lost its memory or any of its disk does both once it has caught up and a majority has committed its return. After a majority has lost its memory, all members must answer a roll call, but one non-voter may be missing.
+
+From [consensus.md](../docs/internals/consensus.md), "Rejoining":
+
+| Confirmed by | When | Needs |
+| --- | --- | --- |
+| The witness | Only the process restarted | A disk with the vote and position that the witness names, and no later boot |
+| A boot entry | There is a leader | A committed entry that names this start, and the log through it on disk |
+| A roll call | There is no leader | Answers from **all** voters, twice in a row, and no majority of lost disks. A lone voter asks all other nodes that it knows of. Any node also awaits the machines that are in any answerer's configuration or have called it, if the best log has never listed them. Of the non-voters, one may be silent, and gets 1 s to answer. They record this boot, and the node copies the most advanced log |
+| The keepers | It was stopped on purpose during an outage, while the others had no majority without it | Answers from all voters that were running then, none of which has heard of another start since. Such a stop ends the witness |
+| `recover` | A roll call cannot finish | An operator to name all the voters that answer, and so give up the rest and any lost disks. The term jumps, by 1,000 or as far as the date says, and IDs in the gap answer `LOST`. A commit held only by those members is lost, and one that returns with it is unconfirmed, and needs an empty data folder |
+
+Each start that the witness does not confirm is a new *boot*, numbered above the member's earlier ones. The numbers jump at a `recover`. Every node keeps
+each member's latest boot on disk, passes those on with heartbeats, votes and hellos, and counts no earlier one. So a
+machine whose member has run elsewhere meanwhile becomes unconfirmed, whatever its witness says. So does one that hears
+that it once held more commits than it does, as after a snapshot.
+
+A node also compares its monotonic clock with its peers'. If one has gained over 1 s and 2.5% since they last spoke, this machine may have been suspended or set back, so it makes no majority with that peer.
+Unless a majority's clocks have kept step with its own, it then counts as rebooted.
+So does a node whose clock has run on for 3.5 s while its kernel stood still. It tells that from the keep-alive probes of a socket that is connected to itself on 127.0.0.1. A pause of the process, or a step of a wall clock, has no such effect.
+
+A disk counts as *lost* until its node has been confirmed on it or has taken up a [founding order](../docs/internals/consensus.md#founding), and when it is damaged, behind its
+witness or its machine's [logbook](../docs/operations.md#install), a copy of the files with no witness to judge it, or behind what its peers know that it held.
+If a majority is lost, or crashes and reboots while a voter is gone, or if no log has a commit that one of the nodes knows of, the cluster
+[waits for an operator](../docs/operations.md#recover-from-a-lost-majority).

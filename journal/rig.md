@@ -71,3 +71,28 @@ These are medians from the nodes' own stages in the first run above. Medians do 
 | **All** | **8.6** |
 
 At p99, the first stage is 5.8 ms and the commit 12.4, of 30.7. The commit includes a stand-in on shared cores, so some of it is the rig's own.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [benchmarks.md](../docs/internals/benchmarks.md), "The rig":
+
+- The leader and one follower beside it each have `--cores` (5) to themselves. Five stand for a virtual machine of eight, and the nodes size their pools for eight.
+- That follower serves half as many writes as its region sends, 28% of all, with their reads. **The excess is that of its banks.** It alone has the disk; the other files are in `/dev/shm`, unless you give `--dir`.
+- Two *stand-ins*, 20 and 24 ms away, take the other writes in clumps of 60. They are unchanged nodes, which share the remaining cores with the driver.
+- If 20 cores are then left, the link emulator gets two and never sleeps, which `driver_cpu_us_per_tx` includes.
+- There are a million accounts with 200 B of details. Payment rows are read back for a tenth of the banks; all other checks are whole.
+
+A step holds if the excess p99 is under 100 ms, for the stand-ins' banks too, and the lead has not moved. After the first step, at `--from`, steps of 5 s go up when they hold and down when they fail,
+in strides that shrink to 3%. `capacity_per_s` is the held rate that the fewest steps contradict. The other fields describe the first step.
+
+| Option or field | Meaning |
+| --- | --- |
+| `--confirm 120` | The capacity, or `--rate`, must then hold for so many seconds with no `growing_backlogs`. A search tries up to three more rates, each 6% lower. `unconfirmed_per_s` keeps the first |
+| `growing_backlogs` | Judged by the processor time that a node needs after the load stops: over 2 s plus a fifth of the step's for the index or the tree, or 10 s plus a twentieth for all threads. Also over 30 files that wait for compaction, and rising |
+| `--overload` | Ends with 10 s at 1.5 times that rate. Gives `overload_leader_changes`, and `overload_committed_share`: the commits over the capacity, for the follower's banks or for all, whichever is less |
+| `steps` | Each step's excess, the driver's lateness, processor time by group of threads, and how busy the cores were |
+| `limited_by_rig` | The nearest failures came with the remaining cores full, the driver late, or only the stand-ins' banks slow. The capacity is then a lower bound |
+
+Short steps flatter, since all counters fit in memory and compaction never settles. With `--cores 8`, 16 cores are too few for the stand-ins and the driver.

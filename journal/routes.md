@@ -100,3 +100,47 @@ machine's whole traffic. The old rules were in the transport, so they could not 
   run each. **That verdict is unsound.** The same machines then gave 339 / 6,877 without the change, and
   73 / 358 for release 0.1.0, so [they had degraded](timing-the-rebuild.md#long-links). The guess itself is still untested: watch
   `ss -ti` during a run before trying again.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [consensus.md](../docs/internals/consensus.md), "Replication":
+
+A follower first drops whatever the leader's log lacks, so that one encoded copy of each entry serves all.
+It holds up to 64 MiB of entries that come early. If its running log hash differs from the leader's, it stops.
+Followers 12 ms nearer or farther than the nearest majority sync and acknowledge about every 8 ms. The other voters are the *deciding* ones, and do both at once.
+
+At most 32 MiB are on their way to one follower's disk. New entries wait until a majority has under 16 MiB.
+
+A follower that is behind is served from disk, or fetches a checkpoint if the entries are trimmed. While commits
+go on without it, it gets as much as is newly written plus 32 MiB a second, and at least 96. There
+is no limit if it is under 10 s behind and commits wait for a farther follower in its place.
+
+A write that finds the leader idle becomes an entry at once. Under load, entries are 0.5 ms apart on average, or an eighth of a commit's time if that is less.
+A busy leader makes that up to 0.65 ms, and queues on the way to a commit stretch it to at most 2 ms.
+An entry leaves as soon as it holds as many writes as usually arrive in that spacing. It waits at least half of the spacing, and at most one and a half. A new watermark is told first.
+
+While entries are under 1.5 ms apart, or those of 16 KiB under 3 ms, the leader sends each straight to the deciding voters, and a batch to the others every 2 ms.
+That triples its traffic, so it stops when four timed commits in a row are 32 ms late, when the copies to all deciding voters are overdue, or when the log grows by 128 MB a second before compression.
+In its first 4 s, a leader sends a backlog straight however large or late it is.
+
+Otherwise, and for those batches, the leader sends each entry once, to a *hub*: each follower in its own region, in turn. The hub passes it
+to its neighbours, to one member of each region that the nearest majority needs, and to two of the
+region that completes it. Those two serve the regions beyond. With no working neighbour, or with
+`-Dtidemark.hubs=false`, the leader does the hub's part. That saves a short hop, and triples its traffic.
+
+| When | Then |
+| --- | --- |
+| A follower outside the leader's region has had a gap for 4 ms | It borrows the entries from a neighbour |
+| Lost packets hold up three commits, under 2 s apart, at a deciding voter that has no neighbour | It gets a second copy of each message, if another stream has room, for 16 s, and four times as long after each relapse, up to 5 minutes. A queue of 60 ms on its link ends that |
+| The leader has been silent for 200 ms | Its neighbours borrow what other voters hold beyond their logs, so that they can win an election. Other followers ask their own neighbours |
+| A message is late by a round trip and 40 ms; or by 400 ms more, on a relay's hop that is slow but moving | It goes again by another path, at most twice. The follower relays nothing until 40 ms after it has caught up, and four times as long after each relapse, up to 16 s |
+| Nothing arrives for 1 s, then 2, 4 and 8 s | All that has not arrived is sent afresh |
+| The leader's own copies queue on the way to two followers | Its link is taken to be full, and slowness alone causes no repeats |
+
+Loans and repeats are each limited to an eighth of what was received lately.
+
+Heartbeats and votes have TCP connections of their own, and never queue behind entries. Each kind of traffic has
+several, and a message takes the first that can send it at once. Where the system uses BBR, most use Reno, which
+sends a burst at once. The rest take what Reno cannot carry on a long, lossy link.

@@ -64,3 +64,16 @@ Reads now follow each other for as long as the follower reports later entries.
 A million seeds take about an hour of CPU. Half have 3 voters, a third 5 and a sixth 7. The run at `a289b4d` held
 3.0 million elections, 370,000 rollbacks, 707,000 checkpoint installs, 31.1 million Committed
 writes and 1.3 million Invalid ones.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [testing.md](../docs/internals/testing.md), "Hard cases":
+
+- `ReplicationTest`: acknowledgements delayed across elections, a long forked tail, a deposed leader that is elected again, and a write resent while Pending.
+- `LeaseTest`: a leader paused past an election, and a client that reads on after its write was lost.
+- `ElectionTest`: a leader whose disk stalls, or whose entries only trickle out.
+- `RejoinTest`: empty, restored, torn and full disks, and a checkpoint under load.
+- `RelayTest`: a relay that stops, slows or is cut off.
+- `UpgradeTest`: nodes of two releases together, and the first leader on an older log.

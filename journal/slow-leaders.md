@@ -66,3 +66,34 @@ The last change mends every hand-over: followers used to learn of the old term's
 
 **The restart is still open.** Each round trip between such nodes takes 0.4 to 0.6 s. The gap holds up to a second before the death, a second of silence, and four round trips: the pre-vote,
 the vote, the first entry and the write. Holding the pre-vote during the silence would save one, and was not built: by that sum, it would not suffice.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [consensus.md](../docs/internals/consensus.md), "Who leads":
+
+A member's *distance* is the sum of the round trips to its nearest majority, with the longest counted twice. Each
+is the shortest of the last five to ten minutes. When the leader falls silent, members stand in order of distance, 60 ms apart. They skip the turns of members in other regions that have fallen silent too.
+
+| The leader | When |
+| --- | --- |
+| Hands over to a member that the operator [prefers](../docs/operations.md#move-the-work) | For 2 s that one keeps up, is not slow, and has not dropped out for 16 s. Among others that are fit, a preferred one goes before a nearer one |
+| Hands over to a nearer member | That one has never been within 5 ms, has been 15% and 12 ms nearer for 2 s, keeps up, and has not dropped out for 16 s. The lead is then not drawn back for a minute, unless it left in an outage |
+| Hands over to the nearest that keeps up | Its disk, or its replay of the log, is 2 s behind, or its engine is stuck, or it is stopping |
+| Hands over to the nearest that is not slow, and is passed over for 1 to 16 minutes | It has led for 10 s, and is slow: its link has collapsed, or its entries take over 1 s to reach any follower, or for most of the last seconds its disk was 60 ms behind, or commits filled half of its window while no follower had been slow for 16 s. `status` names the cause |
+| The same | It has led for 2 s, and most followers are not slow, and its process is kept from running: for 45% of the last 0.2 s, or for 30% of the last seconds. Its own work does not count, nor does one long pause. Such a follower relays nothing, and stands last in an election |
+| Hands over to a named member | `transfer-leader` asks. One that has just caught up on heavy traffic first warms for 3.2 s. Distance is then ignored for 5 minutes |
+| Issues no more IDs | An entry has waited 5 s for a majority |
+| Steps down | No majority has answered for 600 ms |
+| Steps down, and is not handed leadership for a minute | No pending entry has reached a majority for 10 s, or one has waited 20 s |
+
+A hand-over begins only if the successor is under 400 ms behind. The leader stops issuing IDs until all are
+Committed, and synced and applied there, so no write turns Invalid. It then votes for the successor without being asked.
+If that takes over 1 s, it gives up and goes on leading.
+If commits themselves are late, a slow leader, or one that an operator asks, pauses writes for up to 20 s while its backlog drains.
+To keep that backlog short, writes pause as soon as its neighbours receive under half of what they did, and a queue stands at the leader: heartbeats overtake entries on the way to every follower, or the neighbours' proposals are late. Its link counts as collapsed once a queue of 100 ms has stood for 300 ms, or for 800 ms if their rate has fallen by only a fifth.
+A member that is passed over as leader relays nothing.
+
+A node that keeps waiting for a processor adds twice its longest wait, at most 2 s, to its timeouts, and half of that to its wait for a heartbeat. Leases never grow.
+Such a leader issues IDs even when its lease has lapsed, and tells nobody of them until a majority has acknowledged a later round or entry.

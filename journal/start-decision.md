@@ -66,3 +66,19 @@ A real lone node led 1.5 s after it began to listen. The hold now counts from th
 
 A patch that ignores the vote in the witness seemed to be caught at seed 4566. That seed also failed without it, on [a real bug](bugs/lost-oldest-segment-passes-for-committed.md).
 No earlier seed catches the patch, so it was left out, and `StartTest` covers that fact too.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [architecture.md](../docs/internals/architecture.md), "The path of a start":
+
+| | Class | What happens |
+| --- | --- | --- |
+| 1 | `DataFolder`, `Storage` | The folder is locked, and the engine and the log are opened. The log drops a torn tail, and ends early at damage |
+| 2 | `Start`, `DiskEvidence` | The log is brought into line with the engine. The facts are gathered: the ends of both, the vote, the identity, the members, the configured incarnation, the birth mark, any founding order, the witness and the logbook |
+| 3 | `StartRules` | The first row of the next table that applies decides. The node logs the decision with its reason |
+| 4 | `Assembly` | The peer links open and the `Replica` is made. The logbook's head becomes a [floor](../docs/internals/consensus.md#floors) |
+| 5 | `Front`, `CoreThread` | The client port opens, and then consensus starts, so that clients can show their heads first. A node that resumes starts consensus at once, since its peers may need its vote. Until it has heard a leader, no node stands for election within 2 s of opening that port, except to found a cluster |
+| 6 | `Follower` or `RollCall` | Unless the node has resumed, a leader or a roll call [confirms](../docs/internals/consensus.md#rejoining) it. It then **votes** |
+| 7 | `Replica`, `Readiness` | It hears a majority's clocks, and applies all that a leader in office has committed. It then **serves** |

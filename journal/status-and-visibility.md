@@ -91,3 +91,16 @@ announces. A follower that was down for long therefore also stays out of service
   need sequence numbers, and a batch sealed while the node is deposed needs undoing, so both threads
   would have had to agree on the log's end. One thread with bounded steps has neither problem and
   replays in the simulator.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [consensus.md](../docs/internals/consensus.md), "Leases":
+
+- Each node compares the others' clocks with its own over 4 to 8 s. If a follower's is proved to be over 2.5% off the leader's, that shortens both kinds to fit.
+  A member that is new or has rebooted counts as being as far off as the worst, until it has been measured.
+- A lease also ends by the wall clock, if that has counted more than the monotonic one. A wall clock that steps forward costs its node the lease until the next heartbeat has been answered.
+
+So no leader can be elected, and nothing can turn Invalid, while a lease runs. Linearizable reads, and polls of an ID that is not final,
+do not rely on clocks: they share the next heartbeat round, which is sent within 1 ms. Nor does the resend of a Pending write, which waits for the final status.

@@ -132,7 +132,7 @@ Three nodes were also made to fork under writes, and stopped at the first head t
 There were two finds:
 
 - **An unrelated crash had a statement refused on every node.** A page over retired rows made so much garbage that it counted as a call that may kill. [Such pages now end sooner](statements-from-the-archive.md#keeping-it-right), and the same run then named no suspect.
-- **Both sides of the fork had issued 17 of the IDs.** A restored node can answer only for its own side's, which [the manual](../docs/backup.md#after-a-fork) now says.
+- **Both sides of the fork had issued 17 of the IDs.** A restored node can answer only for its own side's, which [the manual](../docs/backup.md#what-is-restored) now says.
 
 The tester also read each change to an existing test, planted bug or reproduction since ec98b3da. All are as strict or stricter, but these need a remark:
 

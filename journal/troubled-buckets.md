@@ -25,7 +25,7 @@ These held at 0.5.0, when the manual was shortened to what a user acts on.
 From [archive.md](../docs/archive.md), "When it fails":
 
 - What the cluster does when the archive has one of these faults:
-- *Has lost one copy of an object:* Uses [the other](../docs/archive.md#twins), and replaces it. The next rows are about the loss of both.
+- *Has lost one copy of an object:* Uses [the other](../docs/archive.md#how-it-is-written), and replaces it. The next rows are about the loss of both.
 - *Has a damaged, unreadable, foreign or missing chunk:* Writes it again if a node's log still has it; the writer rereads those, and all since the last copy, at up to 1 MB/s and about a chunk a second. It looks for missing ones since that copy every 10 s or so. A restore stops at any other, and names the last ID that it can reach.
 - *Has lost old log of rows that have not retired:* Stores those files of the record themselves, with a new copy. If the cluster is lost first, [`restore --retire-damaged`](../docs/backup.md#restore) does without them.
 - *Has a damaged or unreadable piece of its newest copy:* Makes a new copy; the writer rereads the pieces at up to 1 MB/s too. A restore passes over such a copy.

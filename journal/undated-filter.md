@@ -49,3 +49,24 @@ With `--segments-per-day 10 --payments-per-segment 24000`, the first day has out
 - Each fold copies the whole filter. By arithmetic, an engine of 14 GiB folds every three hours, and on the thirtieth day that is about 120 GB, or 11 MB a second. A middle level would bound it, and was not built.
 - RocksDB merges each ID once more whenever the store has grown several times over.
 - A node with a copied state makes the filter from all rows, which at that size would take hours. Until then it is as slow as before.
+
+## Details moved from the manual
+
+These held while 0.5.0 was begun, when the manual was shortened to what a user acts on.
+
+From [storage.md](../docs/internals/storage.md), "Request IDs":
+
+A request's row holds its transaction's ID, a fingerprint, and a result of up to 32 bytes. Its key has
+96 bits of the ID's hash and the caller's name, so only one caller's own IDs can collide.
+
+A new [dated](../docs/transactions.md#request-ids) ID costs no look-up if it is at most a million requests late,
+and leaves once the horizon has passed its date. An undated one stays for good, unless an operator [forgets](../docs/archive.md#periods) it.
+
+A new undated ID is checked against a filter of the latest ones in memory. Each time that has one ID for every four bytes, a thread moves them to a filter on disk,
+which takes up to 3 bytes for an ID and is rewritten as a whole. From then on a new ID costs one read, at any age. A resend, and about one new ID in a hundred, is also
+looked for in each of up to about 20 sorted runs. That filter is the node's own. After a copy of the state, or damage, the node makes it again, and meanwhile looks for every ID in the runs.
+
+IDs that 0.1.0 stored also stay,
+and cost up to one more look-up. Those that it forgot are taken back from its payments and nettings when the state is first opened.
+
+With less than 1.5 times their size free, undated IDs are merged a slice at a time.

@@ -10,6 +10,6 @@ Kind: loss. State: fixed.
 
 **Fix.** It repeats both alike, for ten seconds, or for five minutes if the archive lacks the segment.
 
-**Test.** `PassingErrorTest.norDoReadsThatGiveAWrongBitForAWhile`. `DamageTest.damageBelowTheEnginesPositionIsFoundOnReadingAndThenTrimmed` had demanded the trim at the first look, and now gives it those five minutes.
+**Test.** `PassingErrorTest.readsThatGiveAWrongBitForAWhileTrimNothing`. `DamageTest.damageBelowTheEnginesPositionIsFoundOnReadingAndThenTrimmed` had demanded the trim at the first look, and now gives it those five minutes.
 
 **Cost.** A segment that is really damaged stays for that long, and a lone node archives nothing beyond it meanwhile.

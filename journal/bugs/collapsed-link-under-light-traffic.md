@@ -13,6 +13,6 @@ Kind: stall. State: fixed.
 
 **Fix.** Writes pause once the neighbours report a queue of 60 ms and every other follower reports any. The evidence for a hand-over on a halved rate is as before. A queue that stands for 0.8 s while the rate is below four fifths now causes one too.
 
-**Test.** `SlowLeaderTest.itDoesSoUnderLightTrafficToo` has both workloads with their old limits. On four seeds the hand-over now takes 1.2 to 1.4 s and 1.8 to 2.0 s.
+**Test.** `SlowLeaderTest.aLeaderWhoseLinkCollapsesUnderLightTrafficHandsOver` has both workloads with their old limits. On four seeds the hand-over now takes 1.2 to 1.4 s and 1.8 to 2.0 s.
 
 **Cost.** A short stall of the leader's link pauses writes sooner. That was not measured on real nodes.

@@ -16,6 +16,6 @@ duplicate, since it may be a new request.
 **What no rule can mend.** Of an ID that 0.1.0 forgot, nothing is left, so its resend is the same request on the same state as a new one. Refusing
 both for good would shut out every bank with IDs of its own. `whatTheFirstReleaseForgotIsRefusedAfterTheDeclarationToo` is that known issue.
 
-**Test.** `ResendsTest.aRequestThatRanInAnEarlierSpellingDoesNotRunInThePresentOne` and `andAfterTheUpgradeIsDeclaredFinished`.
+**Test.** `ResendsTest.aRequestThatRanInAnEarlierSpellingDoesNotRunInThePresentOne` and `aPaddedRequestOfTheFirstReleaseIsFoundAfterTheUpgradeIsDeclaredFinished`.
 
 **Cost.** Each new request ID costs one more look-up of an absent key, and about six seeks on a cluster with IDs of 0.1.0. Neither was timed.

@@ -10,6 +10,6 @@ Kind: promise. State: fixed.
 
 **Fix.** `TOO_OLD` needs the word of every node that the client knows. Otherwise it goes on asking, and after its timeout throws `UNAVAILABLE`, which names the silent nodes and what the others said.
 
-**Test.** `FeedTest.norWhileANodeThatWasNotAskedIsAway`, seen to fail without the fix.
+**Test.** `FeedTest.aFeedIsNotTooOldWhileANodeThatWasNotAskedIsAway`, seen to fail without the fix.
 
 **Cost.** While a member is down, a reader whose position is really gone gets `UNAVAILABLE`, until that member returns or is removed.

@@ -10,7 +10,7 @@ Kind: promise. State: fixed.
 
 **Fix.** Its acknowledgements say that it is stopping, so no leader chooses it, and `transfer-leader` to it is refused. If the hand-over was already on its way, it leads and passes the lead on, as one with a stalled disk does.
 
-**Tests.** `HandOverTest.theLeadGoesToNoNodeThatIsStopping` and `oneThatGetsItJustAsItBeginsToStopPassesItOn`, both seen to fail without the fix.
+**Tests.** `HandOverTest.theLeadGoesToNoNodeThatIsStopping` and `aNodeThatGetsTheLeadJustAsItBeginsToStopPassesItOn`, both seen to fail without the fix.
 
 **Cost.** A flag in peer protocol 6.
 

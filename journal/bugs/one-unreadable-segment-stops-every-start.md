@@ -10,6 +10,6 @@ Kind: crash or hang. State: fixed.
 
 **Fix.** It counts files, as the manual says: the node exits if several fail, or if no end can be read. The message names them.
 
-**Tests.** `PassingErrorTest.oneDoesNotThoughBothItsEndsFail` and `theOnlySegmentDoesAndIsNamed`, seen to fail without the fix. The tester's node serves 20 of 20.
+**Tests.** `PassingErrorTest.oneFlushedSegmentDoesNotEndTheStartThoughBothItsEndsCannotBeRead` and `aLoneSegmentThatCannotBeReadEndsTheStartAndIsNamed`, seen to fail without the fix. The tester's node serves 20 of 20.
 
 **Cost.** If the one file is still needed, the node now makes a [provisional cut](passing-read-error-deletes-the-log.md) where it exited. So a lone node needs `recover` even if the error passes.

@@ -12,7 +12,7 @@ A start did the same with a flushed record that it could not read, and deleted t
 **Fix.** The trimmer repeats that read once a second, and forgets it when it works. The segment is given up after 10 failures in a row, or 300 if the archive lacks it. Failures do not count while no segment's end can be read.
 A start treats a flushed record alike. It keeps a file whose header it cannot read until the next is trimmed, and for 10 minutes the node opens its storage again if that header returns. If several cannot be read, it exits.
 
-**Tests.** `PassingErrorTest.anErrorThatPassesTrimsNothing`, `norDoesADiskThatIsOutOfReachHoweverLong`, `aPassingErrorThatAStartMeetsCostsNoEntries`, `severalFlushedSegmentsThatCannotBeReadEndTheStart` and `andInTheEndEvenIfItHasNot`, seen to fail without the fix.
+**Tests.** `PassingErrorTest.anErrorThatPassesTrimsNothing`, `aDiskThatIsOutOfReachTrimsNothingHoweverLong`, `aPassingErrorThatAStartMeetsCostsNoEntries`, `severalFlushedSegmentsThatCannotBeReadEndTheStart` and `aBadSectorIsTrimmedInTheEndThoughTheArchiveLacksItsEntries`, seen to fail without the fix.
 
 **Cost.** A follower that needs entries from a really bad sector waits that much longer for a checkpoint. An error of one place that lasts over 5 minutes is still taken for a bad sector:
 waiting for ever would stop a lone node's archive and fill its disk.

@@ -10,6 +10,6 @@ Kind: loss. State: fixed.
 
 **Fix.** Small files are opened only to read them. The same model's other lead, that an empty `TIDEMARK_LOGBOOKS` meant the working folder, was mended in 32c68ac.
 
-**Test.** `LogbookTest.oneThatCannotBeWrittenStillShowsThatALogIsOld`.
+**Test.** `LogbookTest.aLogbookThatCannotBeWrittenStillShowsThatALogIsOld`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ Kind: security. State: fixed.
 
 A failover with stand-ins confirms none either. It has no leader to ask before its recovery, which itself revokes the lost machines. A first version read the table afterwards, and passed over the rows that the recovery had committed. But those also restore earlier revocations from the archive, and the table does not tell the two apart.
 
-**Tests.** `MemberCommandTest.aRepeatedRevocationClearsNoFileThatWasCheckedSinceTheFirst` failed before, for all three commands. `aFirstRevocationClearsThem` and `oneThatCannotLearnOfEarlierOnesIsMadeAndClearsNone` show the other two paths. `EditedBackupTest.aBackupThatAStolenKeySignsAfterItsRevocationIsRefused` now notes the table before it revokes, as the commands do.
+**Tests.** `MemberCommandTest.aRepeatedRevocationClearsNoFileThatWasCheckedSinceTheFirst` failed before, for all three commands. `aFirstRevocationClearsThem` and `aRevocationThatCannotLearnOfEarlierOnesIsMadeAndClearsNoChecks` show the other two paths. `EditedBackupTest.aBackupThatAStolenKeySignsAfterItsRevocationIsRefused` now notes the table before it revokes, as the commands do.
 
 **Cost.** One more read for each command that revokes. After such a failover, a lost machine's file needs `--unsigned` if it was first checked since the folder last read the table.

@@ -20,4 +20,4 @@ A row under the trimmed ID, written when the state is first opened, was only rea
 
 **Second fix.** The trimmed ID is refused as ambiguous, and not answered as a duplicate, until an administrator [declares the upgrade finished](../finishing-an-upgrade.md). So are its look-up and its cancel.
 
-**Test.** `ResendsTest.aPaddedRequestOfTheFirstReleaseIsFoundWithItsBlanks` holds what the step relies on, and passed before too. `ResendsTest.andWithoutThem` failed until the second fix. Since 0.4.0 the refusal [outlasts the declaration](earlier-spelling-pays-twice.md). All use a row as 0.1.0's forgotten payments have it, not a folder that 0.1.0 wrote.
+**Test.** `ResendsTest.aPaddedRequestOfTheFirstReleaseIsFoundWithItsBlanks` holds what the step relies on, and passed before too. `ResendsTest.aPaddedRequestOfTheFirstReleaseIsFoundWithoutItsBlanks` failed until the second fix. Since 0.4.0 the refusal [outlasts the declaration](earlier-spelling-pays-twice.md). All use a row as 0.1.0's forgotten payments have it, not a folder that 0.1.0 wrote.

@@ -10,7 +10,7 @@ Kind: crash or hang. State: fixed.
 
 **Fix.** After 10 such looks in a row the node counts as stalled, as with a damaged state, and hands over. Its status says "its log cannot be read". That ends when a segment answers.
 
-**Tests.** `PassingReadErrorIT.aLeaderThatCanReadNoneOfItsLogLetsAnotherFeedAFollower`, seen to fail without the fix, and `PassingErrorTest.butTheLogSaysSoForAsLongAsItLasts`.
+**Tests.** `PassingReadErrorIT.aLeaderThatCanReadNoneOfItsLogLetsAnotherFeedAFollower`, seen to fail without the fix, and `PassingErrorTest.theLogSaysThatItsDiskIsOutOfReachForAsLongAsThatLasts`.
 
 **Cost.** One hand-over. If no other voter has caught up, [the leader stays](unreadable-log-feeds-no-follower.md), and sends the follower for a checkpoint.
 
