@@ -21,7 +21,16 @@ from verify.recorder.run import Plan, run
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m verify", description=__doc__)
     verbs = parser.add_subparsers(dest="verb", required=True)
-    live = verbs.add_parser("run", help="drive a cluster, then judge the record")
+    live = verbs.add_parser(
+        "run",
+        help="drive a cluster, then judge the record",
+        description="Use a test cluster with certs/ca.key and the default request_retention. End "
+        "your own faults before the run ends, and excuse no-majority, lost-disk and lost-majority, "
+        "which are judged only under --faults. The promise backup needs --backups.",
+        epilog="Exits with 1 on a violation, with 2 if the run could not be made, and with 3 if it "
+        "never exercised a promise that --excuse does not name. It does not cover changes of "
+        "members or clock drift, and does not verify the signatures on a receipt.",
+    )
     live.add_argument("cluster", type=Path, help="its cluster.json")
     live.add_argument("--seconds", type=float, default=60, help="default: 60")
     live.add_argument(

@@ -33,6 +33,11 @@
         <include>examples/*/src/**</include>
         <include>CHANGELOG.md</include>
       </includes>
+      <!-- These two are about the sources, which a release lacks. -->
+      <excludes>
+        <exclude>docs/internals/architecture.md</exclude>
+        <exclude>docs/internals/testing.md</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <files>
