@@ -169,6 +169,11 @@ public final class Store {
     return engine.position();
   }
 
+  /** See {@link Engine#isWarmingUp}. */
+  public boolean isWarmingUp() {
+    return engine.isWarmingUp();
+  }
+
   public Usage usage() {
     WindowView view = window.view();
     long head = view.head().seqno();

@@ -42,6 +42,11 @@ import org.jspecify.annotations.Nullable;
  * What it hands to the core thread goes through queues that the next step reads.
  */
 public final class LocalReplicaService implements ReplicaService {
+  /**
+   * A node with cold caches is prompt only while it has no clients. So it claims this lag, at which
+   * they come only from a node that is slower still.
+   */
+  private static final long COLD_LAG_NANOS = 50_000_000;
 
   private final Replica replica;
   private final Store store;
@@ -76,7 +81,7 @@ public final class LocalReplicaService implements ReplicaService {
 
   @Override
   public long lagNanos() {
-    return replica.lag().nanos(clock.getAsLong());
+    return Math.max(replica.lag().nanos(clock.getAsLong()), store.isWarmingUp() ? COLD_LAG_NANOS : 0);
   }
 
   @Override

@@ -33,7 +33,7 @@ public interface ReplicaService {
   /** Whether this node is in touch with a majority now. */
   boolean hasLease();
 
-  /** How late this node shows what is Committed. */
+  /** How late this node shows what is Committed, or would if it had clients. */
   long lagNanos();
 
   /**

@@ -24,6 +24,7 @@ public final class MemoryEngine implements Engine {
   private volatile MemoryView latest = MemoryView.empty();
   private volatile TxId flushed = TxId.ZERO;
   private volatile boolean full;
+  private volatile boolean warmingUp;
 
   /** An engine that is at this position, and has no rows. */
   public static MemoryEngine emptyAt(TxId position) {
@@ -42,6 +43,15 @@ public final class MemoryEngine implements Engine {
   /** The flushed state, as a checkpoint that needs no folder. */
   public synchronized List<TxBatch> durableBatches() {
     return applied.stream().filter(batch -> batch.lastSeqno() <= flushed.seqno()).toList();
+  }
+
+  public void setWarmingUp(boolean isWarmingUp) {
+    warmingUp = isWarmingUp;
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return warmingUp;
   }
 
   /** While set, writes fail as they do on a full disk. */

@@ -163,6 +163,18 @@ class SlowLeaderTest {
   }
 
   @Test
+  void aFollowerWithColdCachesWarnsItsClientsOffUntilTheyAreFilled() {
+    Scenario s = settled(3);
+    Machine cold = s.allBut(s.leader()).getFirst();
+
+    cold.folder().engine().setWarmingUp(true);
+    assertThat(cold.running().service().lagNanos()).isGreaterThan(40 * World.MS);
+
+    cold.folder().engine().setWarmingUp(false);
+    assertThat(cold.running().service().lagNanos()).isLessThan(20 * World.MS);
+  }
+
+  @Test
   void aFollowerThatIsShortOfTimeTellsItsClientsAndIsPassedOverInAnElection() {
     Scenario s = settled(7);
     Machine old = s.leader();

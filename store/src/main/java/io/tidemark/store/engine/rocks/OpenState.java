@@ -156,14 +156,13 @@ final class OpenState implements AutoCloseable {
                 db.getLongProperty(
                     database.handle(Column.APPEND), "rocksdb.estimate-live-data-size"))
         <= MOST_SURVEYED_BYTES) {
-      appended.survey(database.live(), estimatedKeys(Column.APPEND));
+      appended.survey(database.live());
     }
-    remembered.survey(database.live(), estimatedKeys(Column.REMEMBERED));
+    remembered.survey(database.live());
   }
 
-  private long estimatedKeys(Column column) {
-    return database.call(
-        db -> db.getLongProperty(database.handle(column), "rocksdb.estimate-num-keys"));
+  boolean isWarmingUp() {
+    return survey.isRunning();
   }
 
   Database database() {

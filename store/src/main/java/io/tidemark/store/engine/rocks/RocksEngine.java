@@ -256,6 +256,11 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public boolean isWarmingUp() {
+    return state.isWarmingUp();
+  }
+
+  @Override
   public TxId flushed() {
     return state.flusher().flushed();
   }

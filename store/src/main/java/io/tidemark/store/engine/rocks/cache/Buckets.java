@@ -86,6 +86,24 @@ final class Buckets {
     }
   }
 
+  /** Fetches all that adding to these buckets will move. It needs no lock. */
+  void fetchUsedLines(long[] buckets) {
+    int longest = 0;
+    for (long bucket : buckets) {
+      longest += end(bucket);
+    }
+    longest = Math.min(longest / Math.max(1, buckets.length) + 2 * CACHE_LINE_BYTES, FILTER_AT);
+    int sum = 0;
+    for (long bucket : buckets) {
+      for (int at = CACHE_LINE_BYTES; at < longest; at += CACHE_LINE_BYTES) {
+        sum += unsigned(bucket + at);
+      }
+    }
+    if (sum == Integer.MIN_VALUE) {
+      Thread.onSpinWait(); // Harmless, and keeps the compiler from dropping the reads.
+    }
+  }
+
   /** The place of the key's entry, or {@link #NOWHERE}. */
   int find(long bucket, byte[] key, long hash) {
     int place = nextTagged(bucket, hash, 0);

@@ -45,6 +45,9 @@ public final class HotCache implements AutoCloseable {
   /** The cache grows once its average bucket holds this much, long before any is full. */
   private static final int ROOMY_BUCKET_BYTES = Buckets.BYTES / 5;
 
+  /** About what a balance takes of its bucket. */
+  private static final int COUNTER_ENTRY_BYTES = 30;
+
   private final long[] prefetched = new long[MOST_PUTS];
   private final Arena arena = Arena.ofShared();
   private final ExecutorService grower = EngineThreads.named("cache-grow-", 1);
@@ -58,6 +61,7 @@ public final class HotCache implements AutoCloseable {
   private final long firstBuckets;
   private final long mostBuckets;
   private volatile long bucketsInUse;
+  private volatile long expectedBytes;
   private Future<?> growth;
 
   /** The position that entries have been, or are being, brought up to. */
@@ -144,15 +148,33 @@ public final class HotCache implements AutoCloseable {
     }
   }
 
+  /** Grows as far as so many counters will need. Buckets are cheapest to split while empty. */
+  void growFor(long keys) {
+    expectedBytes = keys * COUNTER_ENTRY_BYTES;
+    grow();
+  }
+
   /**
-   * Offers a row from the files. A key that was written since this cache was made has an entry or
-   * is in the filter, so for any other key the row is still the newest.
+   * Offers some rows from the files. A key that was written since this cache was made has an entry
+   * or is in the filter, so for any other key the row is still the newest.
    */
-  void noteStored(byte[] key, byte[] stored) {
+  void noteStored(byte[][] keys, byte[][] stored, int count) {
     if (needsGrowth()) {
       grow();
     }
-    long hash = KeyHash.of(key);
+    long[] hashes = new long[count];
+    long[] places = new long[count];
+    for (int i = 0; i < count; i++) {
+      hashes[i] = KeyHash.of(keys[i]);
+      places[i] = bucketOf(hashes[i]);
+    }
+    buckets.fetchUsedLines(places);
+    for (int i = 0; i < count; i++) {
+      noteStored(keys[i], hashes[i], stored[i]);
+    }
+  }
+
+  private void noteStored(byte[] key, long hash, byte[] stored) {
     int stripe = stripeOf(hash);
     StampedLock lock = locks[stripe];
     long stamp = lock.writeLock();
@@ -316,7 +338,7 @@ public final class HotCache implements AutoCloseable {
 
   private boolean needsGrowth() {
     long inUse = bucketsInUse;
-    return inUse < mostBuckets && buckets.usedBytes() > inUse * ROOMY_BUCKET_BYTES;
+    return inUse < mostBuckets && Math.max(expectedBytes, buckets.usedBytes()) > inUse * ROOMY_BUCKET_BYTES;
   }
 
   private void touchFirstPages() {

@@ -5,6 +5,7 @@ import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.cache.BloomBits;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
+import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,8 @@ public final class FamilyFilter implements AutoCloseable {
   }
 
   /** Begins to read the stored keys in, unless there are too many. */
-  public void survey(RecordReader stored, long estimatedKeys) {
-    if (estimatedKeys <= bits.capacity()) {
+  public void survey(RecordReader stored) {
+    if (stored.estimatedKeys(Column.ofKey(new byte[] {family.code()})) <= bits.capacity()) {
       survey = new KeySurvey(stored, family, key -> bits.add(KeyHash.of(key)), this::endSurvey);
       survey.start();
     }

@@ -6,6 +6,7 @@ import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.cache.BloomBits;
 import io.tidemark.store.engine.rocks.cache.KeySurvey;
+import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import java.lang.invoke.VarHandle;
 import java.util.function.Consumer;
@@ -67,8 +68,8 @@ public final class RememberedFilter implements AutoCloseable {
   }
 
   /** Begins to read the stored keys in, unless there are too many. */
-  public void survey(RecordReader stored, long estimatedKeys) {
-    if (estimatedKeys <= 2 * even.bits.capacity()) {
+  public void survey(RecordReader stored) {
+    if (stored.estimatedKeys(Column.REMEMBERED) <= 2 * even.bits.capacity()) {
       survey = new KeySurvey(stored, Family.REMEMBERED, this::add, this::endSurvey);
       survey.start();
     }

@@ -57,7 +57,7 @@ class HotCacheTest {
       try (HotCache cache = new HotCache(2048, 0)) {
         views
             .getFirst()
-            .forEach(number -> cache.noteStored(keyOf(number), stored(0, new byte[number * 150])));
+            .forEach(number -> offer(cache, keyOf(number), stored(0, new byte[number * 150])));
         cache.endSurvey();
         for (int seqno = 1; seqno < 400; seqno++) {
           Set<Integer> present = new HashSet<>(views.getLast());
@@ -105,7 +105,7 @@ class HotCacheTest {
 
       IntStream.range(0, 220)
           .map(number -> 219 - number)
-          .forEach(number -> cache.noteStored(keyOf(number), stored(1, new byte[1])));
+          .forEach(number -> offer(cache, keyOf(number), stored(1, new byte[1])));
 
       assertThat(IntStream.range(0, 220).mapToObj(number -> get(cache, number, 2)))
           .allMatch(found -> found == null || found.seqno() == 2);
@@ -121,7 +121,7 @@ class HotCacheTest {
     byte[] stored = stored(balance.seqno(), balance.value());
     try (HotCache cache = new HotCache(16 << 10, 4 << 20, balance.seqno())) {
       for (int number = 0; number < counters; number++) {
-        cache.noteStored(key.apply(number), stored);
+        offer(cache, key.apply(number), stored);
         assertThat(cache.sizeBytes()).isLessThanOrEqualTo((16 << 10) + 200L * number);
       }
 
@@ -144,7 +144,7 @@ class HotCacheTest {
               .mapToObj(owner -> Rig.key(Rig.BALANCES, owner + "/a"))
               .toList();
       keys.forEach(
-          key -> cache.noteStored(key, stored(1, new byte[] {(byte) Arrays.hashCode(key)})));
+          key -> offer(cache, key, stored(1, new byte[] {(byte) Arrays.hashCode(key)})));
 
       for (byte[] key : keys) {
         assertThat(cache.get(key, KeyHash.of(key), 1))
@@ -250,5 +250,9 @@ class HotCacheTest {
     } finally {
       caches.forEach(HotCache::close);
     }
+  }
+
+  private static void offer(HotCache cache, byte[] key, byte[] stored) {
+    cache.noteStored(new byte[][] {key}, new byte[][] {stored}, 1);
   }
 }

@@ -64,6 +64,34 @@ class KeySurveyTest {
     }
   }
 
+  @Test
+  void threadsShareTheFilesAndLeaveEveryRowInACacheOfTheRightSize(@TempDir Path folder)
+      throws InterruptedException {
+    int files = 6;
+    try (Rig rig = new Rig(folder, Rig.SMALLEST)) {
+      for (int file = 0; file < files; file++) {
+        IntStream numbers = IntStream.iterate(file, i -> i < KEYS, i -> i + files);
+        rig.commit(writer -> numbers.forEach(i -> writer.insert(key(i), new byte[8])));
+        rig.engine.flush();
+      }
+    }
+    try (var database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
+        var hot = new HotCache(64 << 10, 1L << 30, files);
+        var survey = new KeySurvey(database.live(), hot)) {
+      survey.start();
+      while (survey.isRunning()) {
+        Thread.sleep(5);
+      }
+
+      for (int i = 0; i < KEYS; i++) {
+        assertThat(hot.get(key(i), KeyHash.of(key(i)), files))
+            .isEqualTo(new Versioned(1, 1 + i % files, new byte[8]));
+      }
+      assertThat(hot.get(key(KEYS), KeyHash.of(key(KEYS)), files)).isEqualTo(HotCache.ABSENT);
+      assertThat(hot.sizeBytes()).isLessThan(200L * KEYS);
+    }
+  }
+
   private static byte[] key(int number) {
     return Rig.key(Rig.BALANCES, "k" + number);
   }

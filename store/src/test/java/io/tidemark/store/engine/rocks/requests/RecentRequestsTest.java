@@ -60,7 +60,7 @@ class RecentRequestsTest {
     try (Database database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
         FamilyFilter filter = new FamilyFilter(Family.UNDATED, count)) {
       assertThat(filter.provesAbsent(undated(-1))).isFalse();
-      filter.survey(database.live(), count);
+      filter.survey(database.live());
       while (IntStream.range(-50, 0).noneMatch(i -> filter.provesAbsent(undated(i)))) {
         Thread.sleep(5);
       }
