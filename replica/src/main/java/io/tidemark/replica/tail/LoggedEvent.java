@@ -17,9 +17,16 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An application's event. Its JSON is written when the first reader asks, and then shared. */
+/**
+ * An application's event. Its JSON is written when the first reader asks, and then shared. Spans
+ * are kept by the size of their rows, so an event that is far larger than its row is not.
+ */
 public final class LoggedEvent {
+  /** A call in bulk also ends after a few milliseconds, which bounds the bytes that it makes. */
   private static final int MOST_AHEAD = 256;
+
+  private static final int ALWAYS_SHARED_BYTES = 1024;
+  private static final int MOST_SHARED_GROWTH = 4;
 
   private final EventType type;
   private final LoggedRow row;
@@ -65,7 +72,9 @@ public final class LoggedEvent {
     Event known = message;
     if (known == null) {
       known = render(fields(upcoming));
-      message = known;
+      long rowBytes = (long) row.key().length() + row.value().remaining();
+      boolean fits = known.getJson().size() <= ALWAYS_SHARED_BYTES + MOST_SHARED_GROWTH * rowBytes;
+      message = fits ? known : null;
       madeAhead = null;
     }
     return known;
@@ -78,7 +87,7 @@ public final class LoggedEvent {
       List<@Nullable Object> made =
           bulk.forFirstOf(Lists.transform(alike, each -> each.row.asChange()));
       for (int i = 0; i < made.size(); i++) {
-        alike.get(i).madeAhead = made.get(i);
+        alike.get(i).madeAhead = alike.get(i).message == null ? made.get(i) : null;
       }
     }
     Object made = madeAhead;

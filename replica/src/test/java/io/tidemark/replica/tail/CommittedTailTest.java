@@ -252,6 +252,26 @@ class CommittedTailTest {
   }
 
   @Test
+  void anEventIsKeptForOtherReadersUnlessItIsFarLargerThanItsRow() {
+    var type =
+        EventType.of("paid", PAYMENTS, row -> Map.of("text", row.key().asUtf8().repeat(20)));
+    var _ = tail.await(START, WANTED, Set.of());
+    var _ = commit(PAYMENTS, "north/south/1", "north/south/" + "2".repeat(500));
+    List<DecodedSpan> spans = requireNonNull(tail.after(START, WANTED));
+
+    var sight =
+        new Viewer(new Principal("north", Role.MEMBER)).lookAt(spans, grants, log.entries.size());
+    List<LoggedEvent> events = sight.events(spans.getFirst(), type, Range.all());
+    LoggedEvent small = events.getFirst();
+    LoggedEvent large = events.getLast();
+
+    assertThat(small.message(List.of(small))).isSameAs(small.message(List.of(small)));
+    assertThat(large.message(List.of(large)))
+        .isEqualTo(large.message(List.of(large)))
+        .isNotSameAs(large.message(List.of(large)));
+  }
+
+  @Test
   void aRuleThatRefusesByThrowingHidesOnlyThatRow() {
     var _ = tail.await(START, WANTED, Set.of());
     var _ = commit(PAYMENTS, "east/west/1", "north/south/2");

@@ -32,7 +32,8 @@ final class ArchivedLog {
   /** Counted unpacked, since a chunk of rows that compress well may unpack to gigabytes. */
   private static final int SLICE_BYTES = 4 << 20;
 
-  private record Place(Archive part, Archive.Span span) {
+  /** A log finds only the chunks that it has itself put in the cache. */
+  private record Place(ArchivedLog reader, Archive part, Archive.Span span) {
     boolean holds(long seqno) {
       return span.first() <= seqno && seqno <= span.last();
     }
@@ -46,20 +47,33 @@ final class ArchivedLog {
 
   private final Archive archive;
   private final Consumer<DamagedObjectException> onDamage;
-  private final Cache<Place, LogChunk> chunks =
-      CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(CACHED_BYTES)
-          .<Place, LogChunk>weigher((_, chunk) -> chunk.bytes() + chunk.terms().encodedBytes())
-          .expireAfterAccess(Duration.ofMinutes(1))
-          .build();
+  private final Cache<Place, LogChunk> chunks;
   private final ObjectRanges ranges;
   private volatile @Nullable Layout layout;
 
   ArchivedLog(Archive archive, Consumer<DamagedObjectException> onDamage) {
+    this(
+        archive,
+        onDamage,
+        CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(CACHED_BYTES)
+          .<Place, LogChunk>weigher((_, chunk) -> chunk.bytes() + chunk.terms().encodedBytes())
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .build());
+  }
+
+  private ArchivedLog(
+      Archive archive, Consumer<DamagedObjectException> onDamage, Cache<Place, LogChunk> chunks) {
     this.archive = archive;
     this.onDamage = onDamage;
+    this.chunks = chunks;
     ranges = new ObjectRanges(archive);
+  }
+
+  /** A log that knows nothing of what this one has read. Their chunks share one bound in memory. */
+  ArchivedLog afresh(Archive source) {
+    return new ArchivedLog(source, onDamage, chunks);
   }
 
   ObjectRanges ranges() {
@@ -346,7 +360,7 @@ final class ArchivedLog {
             return Optional.<LogChunk>empty(); // It is tried again if it is needed.
           }
         },
-        (span, chunk) -> chunk.ifPresent(one -> chunks.put(new Place(part, span), one)));
+        (span, chunk) -> chunk.ifPresent(one -> chunks.put(new Place(this, part, span), one)));
   }
 
   /** The entry without its transactions after a sequence number. */
@@ -372,7 +386,7 @@ final class ArchivedLog {
 
   private Optional<Place> cachedPlace(Archive part, long seqno) {
     return chunks.asMap().keySet().stream()
-        .filter(place -> place.part().equals(part) && place.holds(seqno))
+        .filter(place -> place.reader().equals(this) && place.part().equals(part) && place.holds(seqno))
         .findAny();
   }
 
@@ -385,7 +399,7 @@ final class ArchivedLog {
         try {
           LogChunk chunk = part.get(span);
           if (isWanted.test(chunk.terms())) {
-            chunks.put(new Place(part, span), chunk);
+            chunks.put(new Place(this, part, span), chunk);
             return chunk;
           }
         } catch (DamagedObjectException e) {

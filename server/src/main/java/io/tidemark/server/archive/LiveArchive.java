@@ -480,7 +480,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   @Override
   public LogReader log(Supplier<TermHistory> terms, Reading reading) {
     // A check must not be answered from memory, and mends what it reads.
-    ArchivedLog source = reading.archiveOnly() ? new ArchivedLog(archive, this::damaged) : archived;
+    ArchivedLog source = reading.archiveOnly() ? archived.afresh(archive) : archived;
     var reader = new ArchiveReader(source, retention, reading);
     var whole = new WholeLog(log, terms, reader, health::isSilent);
     return reading.archiveOnly() ? new ArchiveOnlyLog(whole, jobs.archiver) : whole;

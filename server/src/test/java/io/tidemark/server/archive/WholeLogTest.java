@@ -56,5 +56,6 @@ class WholeLogTest {
 
     assertThat(atHand.read(cluster.terms(), 0, 1).getFirst().lastId())
         .isEqualTo(cluster.committed.position());
+    assertThat(shared.afresh(archive).read(cluster.terms(), 0, 1)).as("a check of the archive").isEmpty();
   }
 }

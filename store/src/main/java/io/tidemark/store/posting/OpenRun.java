@@ -1,6 +1,7 @@
 package io.tidemark.store.posting;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Limits;
 import io.tidemark.api.procedure.RecordIndex.Place;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.RecordKey;
@@ -24,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class OpenRun implements PostingRun {
   static final int POSTINGS_BETWEEN_MARKS = 2048;
 
+  /** A run cannot end inside a transaction, so this bounds how far one takes it past being full. */
+  static final long MOST_BYTES_OF_TRANSACTION = 48 << 20;
+
+  /** What a posting takes in memory beside its key. */
+  private static final int POSTING_BYTES = 33;
+
   private static final int LOGS = Long.SIZE;
 
   private final long after;
@@ -36,6 +43,7 @@ final class OpenRun implements PostingRun {
 
   private int count;
   private long keyBytes;
+  private long bytesBeforeTransaction;
   private int postingsAtMark;
   private long firstSeqno = Long.MAX_VALUE;
 
@@ -119,6 +127,9 @@ final class OpenRun implements PostingRun {
     if (rowSeqno > seqno && count - postingsAtMark >= POSTINGS_BETWEEN_MARKS) {
       mark();
     }
+    if (rowSeqno > seqno) {
+      bytesBeforeTransaction = bytes();
+    }
     table = rowTable;
     rowKey = key;
     rowValue = value;
@@ -127,6 +138,14 @@ final class OpenRun implements PostingRun {
     numberAndTag = RecordKey.number(key) << Character.SIZE | Place.tagOf(RecordKey.owner(key));
     logsOfRow = 0;
     indexer.index(rowTable, key, value, sink);
+    Limits.require(
+        "the size of a transaction's postings",
+        bytes() - bytesBeforeTransaction,
+        MOST_BYTES_OF_TRANSACTION);
+  }
+
+  private long bytes() {
+    return keyBytes + (long) count * POSTING_BYTES;
   }
 
   /** Lets readers see all that was added. The last transaction must be whole. */

@@ -1,6 +1,7 @@
 package io.tidemark.store.posting;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Application;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +27,7 @@ class IndexRebuildTest {
   private static final Table SALES = Table.of("sales", Table.Layout.RECORD);
   private static final Bytes TILL = Bytes.utf8("till/");
 
-  private record Tills(Bytes listedUnder) implements Application, RecordIndexer {
+  private record Tills(List<Bytes> listedUnder) implements Application, RecordIndexer {
     @Override
     public String name() {
       return "tills";
@@ -48,7 +50,7 @@ class IndexRebuildTest {
 
     @Override
     public void index(Table table, Bytes key, Bytes value, Postings postings) {
-      postings.list(listedUnder, 1);
+      listedUnder.forEach(each -> postings.list(each, 1));
     }
   }
 
@@ -80,6 +82,16 @@ class IndexRebuildTest {
     }
   }
 
+  @Test
+  void oneTransactionCannotFillTheHeapWithPostings() {
+    List<Bytes> keys =
+        IntStream.range(0, 200).mapToObj(key -> Bytes.utf8("%0255d".formatted(key))).toList();
+    try (Rig rig = history(true, 1, 1000, 1)) {
+      assertThatThrownBy(() -> rebuild(rig, keys, 2000))
+          .hasMessageContaining("the size of a transaction's postings");
+    }
+  }
+
   private Rig history(boolean isDated, int transactions, int rowsInEach, int valueBytes) {
     var rig = new Rig(folder.resolve("state"), Rig.SMALLEST);
     rig.isDated = isDated;
@@ -99,6 +111,10 @@ class IndexRebuildTest {
   }
 
   private Rebuilt rebuild(Rig rig, Bytes listedUnder, int postingsInRun) throws IOException {
+    return rebuild(rig, List.of(listedUnder), postingsInRun);
+  }
+
+  private Rebuilt rebuild(Rig rig, List<Bytes> listedUnder, int postingsInRun) throws IOException {
     var tills = new Tills(listedUnder);
     List<RunFile> files = new ArrayList<>();
     int steps = 0;
@@ -110,7 +126,7 @@ class IndexRebuildTest {
       while (index.rebuildFrom(state)) {
         steps++;
       }
-      rows = index.view(0, state.position().seqno()).rowsAfter(listedUnder, 0, 200_000).size();
+      rows = index.view(0, state.position().seqno()).rowsAfter(listedUnder.getFirst(), 0, 200_000).size();
     }
     for (RunFile file : files) {
       file.close();

@@ -437,8 +437,11 @@ final class ReadWriteSet implements StoredReader {
       fetch(deferred.removeFirst());
     }
     deferred.removeIf(access -> access.isFetched);
-    for (int from = 0; from < deferred.size(); from += FETCH_BATCH) {
-      var keys = new StoredKey[Math.min(FETCH_BATCH, deferred.size() - from)];
+    for (int from = 0, count; from < deferred.size(); from += count) {
+      // Even the largest values then take the run only one of them past its limit.
+      long fitting = (MAX_READ_BYTES - bytesRead) / Limits.VALUE_BYTES;
+      count = Math.min(Math.clamp(fitting, 1, FETCH_BATCH), deferred.size() - from);
+      var keys = new StoredKey[count];
       for (int i = 0; i < keys.length; i++) {
         keys[i] = deferred.get(from + i).key;
       }

@@ -520,6 +520,25 @@ class RecordFilesTest {
   }
 
   @Test
+  void manyOwnersBringAFlushBeforeTheirFilesIndexesFillTheHeap() {
+    try (Rig rig = dated("state")) {
+      append(rig, 1, 1);
+      TxId first = rig.engine.flush();
+      for (long seqno = first.seqno() + 1; seqno < 12; seqno++) {
+        long stamp = seqno;
+        rig.commit(
+            writer -> {
+              for (int row = 0; row < 20_000; row++) {
+                writer.insert(key("%0900d/".formatted(row), stamp, row), new byte[0]);
+              }
+            });
+      }
+
+      assertThat(rig.engine.flushed()).isGreaterThan(first);
+    }
+  }
+
+  @Test
   void aRetiredFileGoesWhileLaterPeriodsKeepRetiring(@TempDir Path data) {
     assertFirstFileGoes(data, _ -> {});
   }

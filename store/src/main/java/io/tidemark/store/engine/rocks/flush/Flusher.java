@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * #betweenFlushes}.
  */
 public final class Flusher implements AutoCloseable {
+  /** Bounds the indexes of the record's files that wait for a flush to finish them. */
+  private static final long MOST_CUT_WEIGHT = Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 64);
+
   private record Running(Flush flush, Future<?> end) {}
 
   private final ExecutorService thread = EngineThreads.named("flush-", 1);
@@ -56,6 +59,7 @@ public final class Flusher implements AutoCloseable {
   private ReachFile reached;
 
   private long number;
+  private long cutWeightAtSeal;
 
   private volatile StateHeader durable;
 
@@ -115,7 +119,8 @@ public final class Flusher implements AutoCloseable {
    * Begins a flush if one is due. Throws what the last one met, which the next call tries again.
    */
   public void advance() {
-    double fullness = open.fullness(clock.millis());
+    double ofRecord = (double) (record.cutWeight() - cutWeightAtSeal) / MOST_CUT_WEIGHT;
+    double fullness = open.isEmpty() ? 0 : Math.max(open.fullness(clock.millis()), ofRecord);
     if (open.isClosed() && open.isEmpty()) {
       open.references().release();
       open = buffers.take(0, this::freeLater);
@@ -186,6 +191,7 @@ public final class Flusher implements AutoCloseable {
     start(new Flush(database, segments, record, ++number, open, states.retain(), written.get()));
     open = buffers.take(open.rowCount(), this::freeLater);
     fullAt = 1;
+    cutWeightAtSeal = record.cutWeight();
   }
 
   private void start(Flush flush) {

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ public final class RecordWriter implements AutoCloseable {
   private final Queue<String> toDelete = new ConcurrentLinkedQueue<>();
   private volatile long filesAfter = Long.MAX_VALUE;
   private volatile long retiredSeqno;
+  private final LongAdder cutWeight = new LongAdder();
 
   // The drain thread's.
   private final RecordRow row = new RecordRow();
@@ -95,6 +97,14 @@ public final class RecordWriter implements AutoCloseable {
   /** Rows after this sequence number belong in the files, and earlier ones in segments. */
   public long filesAfter() {
     return filesAfter;
+  }
+
+  /**
+   * About how much heap the indexes of all files that were ever cut have taken. A flush frees those
+   * that were cut before it began.
+   */
+  public long cutWeight() {
+    return cutWeight.sum();
   }
 
   /** Is shown batches before they are decoded. The files begin with the first that is dated. */
@@ -266,6 +276,7 @@ public final class RecordWriter implements AutoCloseable {
     }
     if (isCutDue && file.bytes() > 0) {
       var _ = file.cut(appendedSeqno);
+      cutWeight.add(file.indexWeight());
       begin(file.number() + 1);
     }
     isCutDue = false;
