@@ -4,9 +4,7 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.store.TablePast;
-import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Horizon;
-import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.AppendFinder;
@@ -19,16 +17,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One application's runs. One thread changes them, and any may ask for a {@link #view}. */
 final class ApplicationIndex implements AutoCloseable {
   private static final int MOST_REBUILT_TRANSACTIONS = 1 << 18;
   private static final int MOST_REBUILT_BYTES = 32 << 20;
-
-  /** With this many bytes of keys a run is full, even if it has few postings. */
-  private static final long KEY_BYTES_IN_RUN =
-      Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private record Runs(List<RunFile> files, OpenRun open) {}
 
@@ -95,6 +90,29 @@ final class ApplicationIndex implements AutoCloseable {
 
   /** Adds the next stretch of the state's record, and says whether there was any. */
   boolean rebuildFrom(View state) throws IOException {
+    return rebuildFrom(state, WideRebuild.USUAL_THREADS, WideRebuild.USUAL_SPAN_BYTES);
+  }
+
+  /** The same, where so many threads may each take so many bytes of the record's files. */
+  boolean rebuildFrom(View state, int threads, long spanBytes) throws IOException {
+    var wide = new WideRebuild(indexer, tables, folder, postingsInRun, threads, spanBytes);
+    List<Long> ends = findsFilesIn(state) ? wide.endsAfter(examined, state) : List.of();
+    if (ends.isEmpty()) {
+      return rebuildAlone(state);
+    }
+    if (runs.open.size() > 0) {
+      seal();
+    }
+    List<RunFile> built = wide.build(runs.open.after(), examined, ends, state, this::mergeSlice);
+    examined = ends.getLast();
+    runs =
+        new Runs(
+            Stream.concat(runs.files.stream(), built.stream()).toList(),
+            new OpenRun(examined, indexer));
+    return true;
+  }
+
+  private boolean rebuildAlone(View state) throws IOException {
     long limit = Math.min(state.position().seqno(), examined + MOST_REBUILT_TRANSACTIONS);
     if (limit <= examined) {
       return false;
@@ -138,10 +156,7 @@ final class ApplicationIndex implements AutoCloseable {
     if (row.seqno() > examined + 1) {
       finishThrough(row.seqno() - 1);
     }
-    RecordTables.Known known = tables.of(ByteSlice.of(storedKey));
-    if (known != null) {
-      runs.open.add(known.table, Space.userKey(storedKey), row.bytes(), row.term());
-    }
+    runs.open.addStored(storedKey, row, tables);
   }
 
   /**
@@ -216,22 +231,16 @@ final class ApplicationIndex implements AutoCloseable {
    */
   private void finishThrough(long seqno) throws IOException {
     examined = seqno;
-    if (runs.open.size() >= postingsInRun || runs.open.keyBytes() >= KEY_BYTES_IN_RUN) {
+    if (runs.open.isFull(postingsInRun)) {
       seal();
     }
   }
 
   private void seal() throws IOException {
     OpenRun open = runs.open;
-    open.mark();
-    var trailer =
-        new RunPages.Trailer(indexer.version(), open.after(), open.through(), 0, open.anchor());
-    try (var out = new RunWriter(folder, trailer)) {
-      open.writeTo(out);
-      List<RunFile> files = new ArrayList<>(runs.files);
-      files.add(out.finish());
-      runs = new Runs(files, open.successor());
-    }
+    List<RunFile> files = new ArrayList<>(runs.files);
+    files.add(open.writeInto(folder));
+    runs = new Runs(files, open.successor());
   }
 
   private void replace(List<RunFile> old, List<RunFile> replacements) throws IOException {

@@ -9,7 +9,9 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Versioned;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +29,10 @@ final class OpenRun implements PostingRun {
 
   /** A run cannot end inside a transaction, so this bounds how far one takes it past being full. */
   static final long MOST_BYTES_OF_TRANSACTION = 48 << 20;
+
+  /** With this many bytes of keys a run is full, even if it has few postings. */
+  private static final long KEY_BYTES_IN_RUN =
+      Math.min(24 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   /** What a posting takes in memory beside its key. */
   private static final int POSTING_BYTES = 33;
@@ -90,9 +96,8 @@ final class OpenRun implements PostingRun {
     return count;
   }
 
-  /** The size of all postings' keys. */
-  long keyBytes() {
-    return keyBytes;
+  boolean isFull(int mostPostings) {
+    return count >= mostPostings || keyBytes >= KEY_BYTES_IN_RUN;
   }
 
   /** That of its first posting. There must be one. */
@@ -118,6 +123,14 @@ final class OpenRun implements PostingRun {
             Bytes.wrap(rows.value(row, value).toArray()),
             rows.term());
       }
+    }
+  }
+
+  /** Adds the state's next row in commit order, if it is in these tables. */
+  void addStored(byte[] storedKey, Versioned row, RecordTables tables) {
+    RecordTables.Known known = tables.of(ByteSlice.of(storedKey));
+    if (known != null) {
+      add(known.table, Space.userKey(storedKey), row.bytes(), row.term());
     }
   }
 
@@ -189,6 +202,18 @@ final class OpenRun implements PostingRun {
   /** Names the last row. There must be one. */
   Anchor anchor() {
     return Anchor.of(Space.of(Objects.requireNonNull(table)).key(rowKey), term, rowValue.array());
+  }
+
+  /**
+   * Marks the run, which must have a row, and writes it out. Only the adding thread may call it.
+   */
+  RunFile writeInto(Path folder) throws IOException {
+    mark();
+    var trailer = new RunPages.Trailer(indexer.version(), after, through, 0, anchor());
+    try (var out = new RunWriter(folder, trailer)) {
+      writeTo(out);
+      return out.finish();
+    }
   }
 
   /** Writes all postings in a file's order. Only the adding thread may call it. */

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.data.Horizon;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.Rig;
@@ -16,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,6 +97,56 @@ class IndexRebuildTest {
     }
   }
 
+  /** Another table's rows end some files, and fill one whole period. */
+  @Test
+  void severalThreadsMakeAnIndexWithEveryRowOnceThatIsTakenUpAgain() throws IOException {
+    var tills = new Tills(List.of(TILL));
+    var other = Space.of(Table.of("other", Table.Layout.RECORD));
+    var random = new Random(1);
+    List<Long> sales = new ArrayList<>();
+    List<RunFile> closing = new ArrayList<>();
+    try (Rig rig = history(true, 0, 0, 0)) {
+      for (int period = 1; period <= 12; period++) {
+        for (int left = 70 + random.nextInt(100); left > 0; left--) {
+          long seqno = rig.engine.position().seqno() + 1;
+          boolean isSale = period != 7 && random.nextInt(3) == 0;
+          byte[] key = (isSale ? Space.of(SALES) : other).key(RecordKey.of(TILL, seqno, 0));
+          rig.commit(writer -> writer.insert(key, new byte[1]));
+          sales.addAll(isSale ? List.of(seqno) : List.of());
+        }
+        var seal = new Horizon(period, 0, 0, 0, TxId.ZERO, 0, 0, 0, List.of());
+        byte[] key = Space.of(Horizon.TABLE).key(Horizon.KEY);
+        rig.commit(writer -> writer.write(key, Json.write(seal).array()));
+      }
+      rig.engine.flush();
+
+      for (boolean isNew : new boolean[] {true, false}) {
+        try (View state = rig.engine.view();
+            var index =
+                new ApplicationIndex(
+                    tills, tills, folder.resolve("tills"), 25, state, closing::add)) {
+          long begun = index.examined();
+          int steps = 0;
+          while (index.rebuildFrom(state, 3, 1)) {
+            steps++;
+          }
+
+          assertThat(index.view(0, state.position().seqno()).rowsAfter(TILL, 0, 10_000))
+              .map(RecordIndex.Place::seqno)
+              .isEqualTo(sales);
+          if (isNew) {
+            assertThat(steps).as("two of three spans, and then one thread's").isEqualTo(3);
+          } else {
+            assertThat(begun).isGreaterThan(sales.get(sales.size() - 30));
+          }
+        }
+      }
+    }
+    for (RunFile file : closing) {
+      file.close();
+    }
+  }
+
   private Rig history(boolean isDated, int transactions, int rowsInEach, int valueBytes) {
     var rig = new Rig(folder.resolve("state"), Rig.SMALLEST);
     rig.isDated = isDated;
@@ -126,7 +181,11 @@ class IndexRebuildTest {
       while (index.rebuildFrom(state)) {
         steps++;
       }
-      rows = index.view(0, state.position().seqno()).rowsAfter(listedUnder.getFirst(), 0, 200_000).size();
+      rows =
+          index
+              .view(0, state.position().seqno())
+              .rowsAfter(listedUnder.getFirst(), 0, 200_000)
+              .size();
     }
     for (RunFile file : files) {
       file.close();
