@@ -11,6 +11,7 @@ import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Horizon;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.tree.GrowingTree;
 import io.tidemark.store.tree.StoredTree;
 import io.tidemark.store.tree.TreeLimits;
@@ -41,6 +42,9 @@ final class TreeWrites {
 
   /** An idle cluster signs the same head again and again, so there the time must count instead. */
   private static final long RECENT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** An import has few transactions, and its rows must not all be hashed at the next peak. */
+  static final long MOST_UNHASHED_BYTES = 32 << 20;
 
   /** Since when a head has been the last that a majority signed. */
   private record Newest(SharedHead head, long sinceNanos) {}
@@ -115,7 +119,10 @@ final class TreeWrites {
    */
   private boolean mustBegin(Snapshot state) {
     long after = StoredTree.wouldBeginAfter(state);
-    return state.version().seqno() - after >= leavesPerWrite() || lastSealSeqno(state) > after;
+    long through = state.version().seqno();
+    return through - after >= leavesPerWrite()
+        || lastSealSeqno(state) > after
+        || state.storedBytes(StateSection.ofRecord(after, through)) >= MOST_UNHASHED_BYTES;
   }
 
   private Consumer<Transaction> begin(Snapshot state) {

@@ -81,7 +81,8 @@ public final class LocalReplicaService implements ReplicaService {
 
   @Override
   public long lagNanos() {
-    return Math.max(replica.lag().nanos(clock.getAsLong()), store.isWarmingUp() ? COLD_LAG_NANOS : 0);
+    return Math.max(
+        replica.lag().nanos(clock.getAsLong()), store.isWarmingUp() ? COLD_LAG_NANOS : 0);
   }
 
   @Override

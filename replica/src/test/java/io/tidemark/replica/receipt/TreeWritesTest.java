@@ -3,30 +3,42 @@ package io.tidemark.replica.receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Maps;
+import com.google.common.reflect.Reflection;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Limits;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.Head;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.history.TreeHead;
+import io.tidemark.api.procedure.LedgerTime;
+import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.api.receipt.NoteKey;
 import io.tidemark.api.receipt.SignerSet;
 import io.tidemark.log.Membership;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.embedded.EmbeddedStore;
+import io.tidemark.store.engine.EngineOptions;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.tree.GrowingTree;
 import io.tidemark.store.tree.StoredTree;
 import io.tidemark.store.tree.TreeLimits;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TreeWritesTest {
   private static final Epoch EPOCH = new Epoch(HistoryId.of(new byte[HistoryId.BYTES]), 0);
@@ -101,6 +113,41 @@ class TreeWritesTest {
 
     assertThat(stepAmong("a", "b")).isTrue();
     assertThat(latest()).isEqualTo(signers(2, "a", "b"));
+  }
+
+  @Test
+  void anImportBeginsTheTreeThoughItHasFewTransactions(@TempDir Path folder) {
+    SigningHost host =
+        Reflection.newProxy(
+            SigningHost.class, (_, _, _) -> Bytes.wrap(new byte[StoredTree.SECRET_BYTES]));
+    var writes = new TreeWrites(host, TreeLimits.DEFAULT);
+    var options = EngineOptions.DEFAULT.withMemoryBytes(EngineOptions.LEAST_MEMORY_BYTES);
+    Space rows = Space.of(Table.of("rows", Table.Layout.RECORD));
+    byte[] value = new byte[Limits.VALUE_BYTES];
+    var random = new Random(1);
+    try (var engine = RocksEngine.open(folder, options)) {
+      long seqno = 0;
+      for (boolean begins = false; !begins && seqno < 50; ) {
+        var batch = new BatchWriter();
+        batch.beginDated(1, ++seqno, 1000, false);
+        if (seqno == 1) {
+          byte[] start = new LedgerTime.Start(1, 1000).encode().array();
+          batch.insert(Space.of(LedgerTime.TABLE).key(LedgerTime.START), start);
+        }
+        random.nextBytes(value);
+        batch.insert(rows.key(RecordKey.of(Bytes.EMPTY, seqno, 0)), value);
+        batch.endTransaction();
+        engine.apply(List.of(batch.seal()));
+        try (Snapshot state = Snapshot.of(engine.view())) {
+          var own = new Countersigning.Own(null, new Head(EPOCH, state.version(), 0), null, null);
+          begins =
+              writes.next(new TreeWrites.Facts(own, state, null, agreed, null, KEYS, false, 0))
+                  != null;
+        }
+      }
+
+      assertThat(seqno).isEqualTo(TreeWrites.MOST_UNHASHED_BYTES / Limits.VALUE_BYTES);
+    }
   }
 
   private static SignerSet signers(long number, String... names) {

@@ -253,8 +253,7 @@ class CommittedTailTest {
 
   @Test
   void anEventIsKeptForOtherReadersUnlessItIsFarLargerThanItsRow() {
-    var type =
-        EventType.of("paid", PAYMENTS, row -> Map.of("text", row.key().asUtf8().repeat(20)));
+    var type = EventType.of("paid", PAYMENTS, row -> Map.of("text", row.key().asUtf8().repeat(20)));
     var _ = tail.await(START, WANTED, Set.of());
     var _ = commit(PAYMENTS, "north/south/1", "north/south/" + "2".repeat(500));
     List<DecodedSpan> spans = requireNonNull(tail.after(START, WANTED));

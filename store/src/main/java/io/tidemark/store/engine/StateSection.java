@@ -1,5 +1,6 @@
 package io.tidemark.store.engine;
 
+import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.store.data.Family;
 
 /**
@@ -9,6 +10,12 @@ import io.tidemark.store.data.Family;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record StateSection(byte[] from, byte[] to, long after, long through) {
+  /** All rows that were appended after one sequence number, up to and with another. */
+  public static StateSection ofRecord(long after, long through) {
+    byte code = Family.RECORD.code();
+    return new StateSection(new byte[] {code}, new byte[] {code, RecordKey.MARK}, after, through);
+  }
+
   public Family family() {
     return Family.ofKey(from);
   }
