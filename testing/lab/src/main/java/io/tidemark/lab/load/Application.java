@@ -59,5 +59,5 @@ public interface Application {
   List<Leg> legs(Row netting);
 
   /** Scans the books, counting the rows as it goes. */
-  Reckoning reckon(Snapshot snapshot, int banks, LongAdder rows);
+  Reckoning reckon(Snapshot snapshot, int banks, AccountRanges ranges, LongAdder rows);
 }

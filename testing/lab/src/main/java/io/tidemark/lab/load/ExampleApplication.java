@@ -45,6 +45,8 @@ public enum ExampleApplication implements Application {
 
   private record Netting(List<Leg> legs, String message) {}
 
+  private record Part(Balances balances, long created, List<String> faults) {}
+
   private record Stored(long revision, String details) {}
 
   /** Writes the jar that nodes must be given, to a file that does not exist yet. */
@@ -135,22 +137,14 @@ public enum ExampleApplication implements Application {
   }
 
   @Override
-  public Reckoning reckon(Snapshot snapshot, int banks, LongAdder rows) {
+  public Reckoning reckon(Snapshot snapshot, int banks, AccountRanges ranges, LongAdder rows) {
     var balances = new Balances(banks);
     List<String> faults = new ArrayList<>();
     long created = 0;
-    for (String table : List.of(SCHEMA.available(), SCHEMA.held())) {
-      boolean isHeld = table.equals(SCHEMA.held());
-      for (Row row : snapshot.scan(table, KeyRange.ALL)) {
-        Account account = requireNonNull(Account.named(row.key().asUtf8()));
-        long amount = row.value().asLong();
-        balances.enter(account, amount, isHeld ? amount : 0);
-        created += isHeld ? amount : amount - account.openingBalance();
-        if (amount < 0) {
-          faults.add("at %s, %s is overdrawn".formatted(snapshot.version(), account.name()));
-        }
-        rows.increment();
-      }
+    for (Part part : ranges.map(range -> read(snapshot, range, banks, rows))) {
+      balances.add(part.balances());
+      faults.addAll(part.faults());
+      created += part.created();
     }
     for (Row row : snapshot.scan("bank.positions", KeyRange.ALL)) {
       int bank = Population.bankNamed(row.key().asUtf8().replace("/", ""));
@@ -162,5 +156,25 @@ public enum ExampleApplication implements Application {
       faults.add("at %s, the money is off by %d".formatted(snapshot.version(), created));
     }
     return new Reckoning(snapshot.version(), balances, faults);
+  }
+
+  private static Part read(Snapshot snapshot, KeyRange range, int banks, LongAdder rows) {
+    var balances = new Balances(banks);
+    List<String> faults = new ArrayList<>();
+    long created = 0;
+    for (String table : List.of(SCHEMA.available(), SCHEMA.held())) {
+      boolean isHeld = table.equals(SCHEMA.held());
+      for (Row row : snapshot.scan(table, range)) {
+        Account account = requireNonNull(Account.named(row.key().asUtf8()));
+        long amount = row.value().asLong();
+        balances.enter(account, amount, isHeld ? amount : 0);
+        created += isHeld ? amount : amount - account.openingBalance();
+        if (amount < 0) {
+          faults.add("at %s, %s is overdrawn".formatted(snapshot.version(), account.name()));
+        }
+        rows.increment();
+      }
+    }
+    return new Part(balances, created, faults);
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.lab.load;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Iterables;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
@@ -26,6 +27,8 @@ import java.util.concurrent.atomic.LongAdder;
 /** The load in the words of the built-in ledger. */
 enum LedgerApplication implements Application {
   INSTANCE;
+
+  private static final int ROWS_AT_ONCE = 1024;
 
   private static final Schema SCHEMA =
       new Schema(
@@ -92,21 +95,30 @@ enum LedgerApplication implements Application {
   }
 
   @Override
-  public Reckoning reckon(Snapshot snapshot, int banks, LongAdder rows) {
+  public Reckoning reckon(Snapshot snapshot, int banks, AccountRanges ranges, LongAdder rows) {
     var books = new Books(false);
     var balances = new Balances(banks);
-    for (Table table : books.tables()) {
-      for (Row row : snapshot.scan(table.name(), KeyRange.ALL)) {
-        books.add(table, row.key(), row.value());
-        enter(balances, banks, table, row);
-        rows.increment();
-      }
-    }
+    ranges.map(range -> read(snapshot, range, banks, books, rows)).forEach(balances::add);
     List<String> faults =
         books.report().faults().stream()
             .map(fault -> "at " + snapshot.version() + ", " + fault)
             .toList();
     return new Reckoning(snapshot.version(), balances, faults);
+  }
+
+  private static Balances read(
+      Snapshot snapshot, KeyRange range, int banks, Books books, LongAdder rows) {
+    var balances = new Balances(banks);
+    for (Table table : books.tables()) {
+      for (List<Row> some : Iterables.partition(snapshot.scan(table.name(), range), ROWS_AT_ONCE)) {
+        some.forEach(row -> enter(balances, banks, table, row));
+        synchronized (books) {
+          some.forEach(row -> books.add(table, row.key(), row.value()));
+        }
+        rows.add(some.size());
+      }
+    }
+    return balances;
   }
 
   private static void enter(Balances balances, int banks, Table table, Row row) {

@@ -233,12 +233,16 @@ public final class Load implements AutoCloseable {
 
   /** Scans the books at one version, counting the rows as it goes. */
   public Reckoning reckon(Snapshot snapshot, LongAdder rows) {
-    return Application.of(shared.traffic()).reckon(snapshot, shared.traffic().banks, rows);
+    return reckon(snapshot, AccountRanges.ONE, rows);
+  }
+
+  private Reckoning reckon(Snapshot snapshot, AccountRanges ranges, LongAdder rows) {
+    return Application.of(shared.traffic()).reckon(snapshot, shared.traffic().banks, ranges, rows);
   }
 
   private Reckoning reckon() {
     try (Snapshot snapshot = admin.pin(admin.version(View.LINEARIZABLE))) {
-      Reckoning found = reckon(snapshot, new LongAdder());
+      Reckoning found = reckon(snapshot, AccountRanges.of(shared.population()), new LongAdder());
       found.faults().forEach(violations::add);
       return found;
     }
