@@ -56,11 +56,11 @@ final class ArchivedLog {
         archive,
         onDamage,
         CacheBuilder.newBuilder()
-          .concurrencyLevel(1)
-          .maximumWeight(CACHED_BYTES)
-          .<Place, LogChunk>weigher((_, chunk) -> chunk.bytes() + chunk.terms().encodedBytes())
-          .expireAfterAccess(Duration.ofMinutes(1))
-          .build());
+            .concurrencyLevel(1)
+            .maximumWeight(CACHED_BYTES)
+            .<Place, LogChunk>weigher((_, chunk) -> chunk.bytes() + chunk.terms().encodedBytes())
+            .expireAfterAccess(Duration.ofMinutes(1))
+            .build());
   }
 
   private ArchivedLog(
@@ -386,7 +386,8 @@ final class ArchivedLog {
 
   private Optional<Place> cachedPlace(Archive part, long seqno) {
     return chunks.asMap().keySet().stream()
-        .filter(place -> place.reader().equals(this) && place.part().equals(part) && place.holds(seqno))
+        .filter(
+            place -> place.reader().equals(this) && place.part().equals(part) && place.holds(seqno))
         .findAny();
   }
 

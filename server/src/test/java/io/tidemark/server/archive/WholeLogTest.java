@@ -56,6 +56,8 @@ class WholeLogTest {
 
     assertThat(atHand.read(cluster.terms(), 0, 1).getFirst().lastId())
         .isEqualTo(cluster.committed.position());
-    assertThat(shared.afresh(archive).read(cluster.terms(), 0, 1)).as("a check of the archive").isEmpty();
+    assertThat(shared.afresh(archive).read(cluster.terms(), 0, 1))
+        .as("a check of the archive")
+        .isEmpty();
   }
 }

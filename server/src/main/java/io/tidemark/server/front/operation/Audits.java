@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Requests about the committed past: a key's history, pins and digests. */
 final class Audits {
@@ -46,6 +47,7 @@ final class Audits {
   private final Sources sources;
   private final History history;
   private final ReadVersions versions;
+  private final DigestPrefetch partsAhead = new DigestPrefetch();
 
   Audits(Sources sources, ReadVersions versions) {
     this.replica = sources.replica();
@@ -107,37 +109,57 @@ final class Audits {
     Caller caller = origin.caller();
     CompletableFuture<TxId> at = versions.drained(request.hasAt() ? request.getAt() : null);
     return Tasks.run(
-        at,
-        caller.account().auditors(),
-        () -> {
-          ReadRights.toCommitted(caller, sources).close();
-          long mostBytes = request.getMostBytes() > 0 ? request.getMostBytes() : Long.MAX_VALUE;
-          StateDigest.Part part =
-              history.digest(
-                  owner(caller),
-                  at.join(),
-                  Wire.bytes(request.getAfterKey()),
-                  omissionsOf(request),
-                  mostBytes,
-                  origin::isGone);
-          DigestReply.Builder reply =
-              DigestReply.newBuilder()
-                  .setAt(Wire.version(at.join()))
-                  .setDigest(ByteString.fromHex(part.digest().hash()))
-                  .setKeys(part.digest().keys());
-          Optional.ofNullable(part.last()).map(Wire::bytes).ifPresent(reply::setLastKey);
-          if (request.hasRecordFilesAfter()) {
-            for (RecordFileId file :
-                history.recordFiles(at.join(), request.getRecordFilesAfter(), MOST_LISTED_FILES)) {
-              reply
-                  .addRecordFilesBuilder()
-                  .setAfter(file.after())
-                  .setThrough(file.through())
-                  .setHash(ByteString.copyFrom(file.hash().asBytes()));
-            }
-          }
-          return reply.build();
-        });
+            at,
+            caller.account().readers(),
+            () -> {
+              ReadRights.toCommitted(caller, sources).close();
+              return at.join();
+            })
+        .thenCompose(
+            version ->
+                partsAhead.part(
+                    owner(caller),
+                    request,
+                    (part, isUnwanted) ->
+                        Tasks.run(
+                            at,
+                            caller.account().auditors(),
+                            () ->
+                                hash(
+                                    caller,
+                                    version,
+                                    part,
+                                    () -> origin.isGone() || isUnwanted.getAsBoolean()))));
+  }
+
+  private DigestReply hash(
+      Caller caller, TxId at, DigestRequest request, BooleanSupplier isAbandoned) {
+    long mostBytes = request.getMostBytes() > 0 ? request.getMostBytes() : Long.MAX_VALUE;
+    StateDigest.Part part =
+        history.digest(
+            owner(caller),
+            at,
+            Wire.bytes(request.getAfterKey()),
+            omissionsOf(request),
+            mostBytes,
+            isAbandoned);
+    DigestReply.Builder reply =
+        DigestReply.newBuilder()
+            .setAt(Wire.version(at))
+            .setDigest(ByteString.fromHex(part.digest().hash()))
+            .setKeys(part.digest().keys());
+    Optional.ofNullable(part.last()).map(Wire::bytes).ifPresent(reply::setLastKey);
+    if (request.hasRecordFilesAfter()) {
+      for (RecordFileId file :
+          history.recordFiles(at, request.getRecordFilesAfter(), MOST_LISTED_FILES)) {
+        reply
+            .addRecordFilesBuilder()
+            .setAfter(file.after())
+            .setThrough(file.through())
+            .setHash(ByteString.copyFrom(file.hash().asBytes()));
+      }
+    }
+    return reply.build();
   }
 
   private static Omissions omissionsOf(DigestRequest request) {

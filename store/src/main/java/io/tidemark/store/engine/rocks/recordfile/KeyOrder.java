@@ -5,10 +5,12 @@ import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.owner.OwnerFilters;
 import io.tidemark.store.engine.rocks.owner.OwnerRange;
+import io.tidemark.store.engine.rocks.recordformat.FileBytes;
 import io.tidemark.store.engine.rocks.recordformat.Place;
 import io.tidemark.store.engine.rocks.recordformat.RecordFrames;
 import io.tidemark.store.engine.rocks.recordformat.RecordRow;
 import io.tidemark.store.engine.rocks.recordformat.WantedRows;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -28,6 +30,11 @@ final class KeyOrder implements AutoCloseable {
 
   /** Bounds the memory of a scan, however many files it merges. */
   private static final int PLACES_OF_ALL_FILES = 1 << 16;
+
+  private static final int READ_BYTES_FOR_A_PLACE = 64;
+
+  /** Copying so much costs less than another read. */
+  private static final int LONGEST_GAP_BYTES = 2048;
 
   /** With no more files than this to go, looking into them is as quick as asking a filter. */
   private static final int FEW_FILES = 2;
@@ -107,7 +114,8 @@ final class KeyOrder implements AutoCloseable {
         null,
         (index, bytes) -> {
           row.decode(
-              RecordFrames.read(bytes, after, place.offset(), place.length()),
+              RecordFrames.read(
+                  source.withNeighbours(bytes), after, place.offset(), place.length()),
               after,
               index.phrases());
           return row.storedValue();
@@ -178,6 +186,11 @@ final class KeyOrder implements AutoCloseable {
     private List<Place> places = List.of();
     private int index = -1;
 
+    /** What was read with an earlier row, and where it lies in the file. */
+    private byte[] near = new byte[0];
+
+    private long nearOffset;
+
     Source(RecordFile file, ScanRange range, int mostPlaces) {
       this.file = file;
       this.rest = range;
@@ -203,6 +216,38 @@ final class KeyOrder implements AutoCloseable {
 
     byte[] key() {
       return place().key();
+    }
+
+    /**
+     * Reads the current row, and with it the next ones if they lie close behind, as an import's do.
+     */
+    FileBytes withNeighbours(FileBytes file) {
+      return (offset, length) -> {
+        if (offset < nearOffset || offset + length > nearOffset + near.length) {
+          int wanted = (int) (endOfNeighbours() - offset);
+          byte[] read = file.read(offset, wanted);
+          if (wanted == length || read.length < length) {
+            return read;
+          }
+          near = read;
+          nearOffset = offset;
+        }
+        int from = (int) (offset - nearOffset);
+        return Arrays.copyOfRange(near, from, from + length);
+      };
+    }
+
+    private long endOfNeighbours() {
+      long limit = place().offset() + (long) mostPlaces * READ_BYTES_FOR_A_PLACE;
+      long end = (long) place().offset() + place().length();
+      for (Place next : places.subList(index + 1, places.size())) {
+        long nextEnd = (long) next.offset() + next.length();
+        if (next.offset() < end || next.offset() > end + LONGEST_GAP_BYTES || nextEnd > limit) {
+          break;
+        }
+        end = nextEnd;
+      }
+      return end;
     }
   }
 }

@@ -61,6 +61,10 @@ public final class RecordFiles {
   private static final int MOST_FILES_WITH_WAITS = 256;
   private static final long CACHED_INDEX_BYTES = 24 << 20;
   private static final int SAMPLED_FILES = 16;
+
+  /** An import's files each have other owners, so few of them would not stand for the rest. */
+  private static final int MOST_ESTIMATED_FILES = 128;
+
   private static final int MEASURED_TABLES = 1000;
   private static final Pattern MENTION =
       Pattern.compile(RecordFileId.PREFIX + "(\\d{1,15})-(open|\\d+-\\d+-)");
@@ -193,7 +197,8 @@ public final class RecordFiles {
   public long storedBytes(StateSection section) {
     double bytes = 0;
     try (var reads = new FileReads(this)) {
-      for (List<RecordFile> alike : inFewGroups(touching(section.after(), section.through()))) {
+      for (List<RecordFile> alike :
+          inGroups(touching(section.after(), section.through()), MOST_ESTIMATED_FILES)) {
         long whole = alike.stream().mapToLong(RecordFile::bytes).sum();
         bytes += reads.shareOf(alike.getFirst(), section.range()) * whole;
       }
@@ -211,7 +216,7 @@ public final class RecordFiles {
   public Map<String, Double> tableWeights() {
     Map<String, Double> weights = new HashMap<>();
     try (var reads = new FileReads(this)) {
-      for (List<RecordFile> alike : inFewGroups(all)) {
+      for (List<RecordFile> alike : inGroups(all, SAMPLED_FILES)) {
         if (!isDamaged(alike.getFirst())) {
           weigh(alike.getFirst(), reads, weights);
         }
@@ -221,8 +226,8 @@ public final class RecordFiles {
   }
 
   /** An estimate takes the first file of each group for all of them. */
-  private static List<List<RecordFile>> inFewGroups(List<RecordFile> files) {
-    return Lists.partition(files, files.size() / SAMPLED_FILES + 1);
+  private static List<List<RecordFile>> inGroups(List<RecordFile> files, int most) {
+    return Lists.partition(files, files.size() / most + 1);
   }
 
   private static void weigh(RecordFile file, FileReads reads, Map<String, Double> weights) {
