@@ -87,7 +87,9 @@ public interface Engine extends AutoCloseable {
    */
   TxId replaceWith(Path folder);
 
-  /** Whether its caches are still being filled after a start, so that reads are slow. Never waits. */
+  /**
+   * Whether its caches are still being filled after a start, so that reads are slow. Never waits.
+   */
   boolean isWarmingUp();
 
   EngineStats stats();

@@ -13,6 +13,7 @@ import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class HotCache implements AutoCloseable {
 
   private static final int STRIPES = 256;
   private static final int PAGE_BYTES = 4096;
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final long MOST_FIRST_BYTES = 256 << 20;
 
   /** The cache grows once its average bucket holds this much, long before any is full. */
@@ -49,6 +51,7 @@ public final class HotCache implements AutoCloseable {
   private static final int COUNTER_ENTRY_BYTES = 30;
 
   private final long[] prefetched = new long[MOST_PUTS];
+  private final AtomicLong touchedBytes = new AtomicLong();
   private final Arena arena = Arena.ofShared();
   private final ExecutorService grower = EngineThreads.named("cache-grow-", 1);
   private final StampedLock[] locks = new StampedLock[STRIPES];
@@ -89,7 +92,7 @@ public final class HotCache implements AutoCloseable {
     this.buckets = new Buckets(memory);
     this.seqno = seqno;
     Arrays.setAll(locks, _ -> new StampedLock());
-    this.growth = grower.submit(this::touchFirstPages);
+    this.growth = grower.submit(() -> touchPagesOf(firstBuckets));
   }
 
   /** The memory that it has taken so far. */
@@ -148,9 +151,14 @@ public final class HotCache implements AutoCloseable {
     }
   }
 
-  /** Grows as far as so many counters will need. Buckets are cheapest to split while empty. */
+  /**
+   * Grows as far as so many counters will need, as buckets are cheapest to split while empty.
+   * Threads that call it at once share the wait for fresh pages.
+   */
   void growFor(long keys) {
-    expectedBytes = keys * COUNTER_ENTRY_BYTES;
+    long bytes = keys * COUNTER_ENTRY_BYTES;
+    touchPagesOf(Math.min(bytes / ROOMY_BUCKET_BYTES, mostBuckets));
+    expectedBytes = bytes;
     grow();
   }
 
@@ -338,15 +346,17 @@ public final class HotCache implements AutoCloseable {
 
   private boolean needsGrowth() {
     long inUse = bucketsInUse;
-    return inUse < mostBuckets && Math.max(expectedBytes, buckets.usedBytes()) > inUse * ROOMY_BUCKET_BYTES;
+    return inUse < mostBuckets
+        && Math.max(expectedBytes, buckets.usedBytes()) > inUse * ROOMY_BUCKET_BYTES;
   }
 
-  private void touchFirstPages() {
-    Thread thread = Thread.currentThread();
-    for (long at = 0;
-        at < firstBuckets * Buckets.BYTES && !thread.isInterrupted();
-        at += PAGE_BYTES) {
-      touch(at);
+  private void touchPagesOf(long bucketCount) {
+    long end = bucketCount * Buckets.BYTES;
+    while (touchedBytes.get() < end && !Thread.currentThread().isInterrupted()) {
+      long from = touchedBytes.getAndAdd(HUGE_PAGE_BYTES);
+      for (long at = from; at < Math.min(from + HUGE_PAGE_BYTES, end); at += PAGE_BYTES) {
+        touch(at);
+      }
     }
   }
 

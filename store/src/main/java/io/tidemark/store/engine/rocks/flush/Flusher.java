@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Flusher implements AutoCloseable {
   /** Bounds the indexes of the record's files that wait for a flush to finish them. */
-  private static final long MOST_CUT_WEIGHT = Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 64);
+  private static final long MOST_CUT_WEIGHT =
+      Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 64);
 
   private record Running(Flush flush, Future<?> end) {}
 

@@ -143,8 +143,7 @@ class HotCacheTest {
           IntStream.range(0, 20_000)
               .mapToObj(owner -> Rig.key(Rig.BALANCES, owner + "/a"))
               .toList();
-      keys.forEach(
-          key -> offer(cache, key, stored(1, new byte[] {(byte) Arrays.hashCode(key)})));
+      keys.forEach(key -> offer(cache, key, stored(1, new byte[] {(byte) Arrays.hashCode(key)})));
 
       for (byte[] key : keys) {
         assertThat(cache.get(key, KeyHash.of(key), 1))
