@@ -68,12 +68,11 @@ final class Encoder {
     return Bytes.wrap(value);
   }
 
+  @SuppressWarnings("deprecation") // It keeps each character's low byte, with no copy between.
   private Encoder nameFrom(String text, int from) {
     put(text.length() - from);
-    int shift = take(text.length() - from) - from;
-    for (int i = from; i < text.length(); i++) {
-      bytes[shift + i] = (byte) text.charAt(i);
-    }
+    int at = take(text.length() - from);
+    text.getBytes(from, text.length(), bytes, at);
     return this;
   }
 

@@ -80,15 +80,13 @@ public record Hold(
   /** Reads a row of {@link Tables#HOLDS}. */
   public static Hold decode(Bytes key, Bytes value) {
     String hold = key.asUtf8();
-    byte format = value.byteAt(0);
-    boolean hasController = format == CONTROLLED_FORMAT || format == REFERENCED_FORMAT;
-    Decoder in = new Decoder(value, hasController ? format : Encoder.FORMAT);
+    Decoder in = decoder(value);
     String from = Keys.bankOf(hold) + '/' + in.name();
     String to = in.name();
     long amount = in.number();
     String currency = in.name();
     long expiresAtMs = in.number();
-    String controller = hasController ? in.name() : "";
+    String controller = hasController(value) ? in.name() : "";
     String reference = in.reference();
     Long expiry = expiresAtMs == 0 ? null : expiresAtMs;
     return new Hold(
@@ -101,6 +99,21 @@ public record Hold(
         in.rest(),
         controller.isEmpty() ? null : controller,
         reference);
+  }
+
+  /** The payee's account in such a row, without decoding the rest. */
+  static String payeeIn(Bytes value) {
+    Decoder in = decoder(value);
+    in.skipName();
+    return in.name();
+  }
+
+  private static Decoder decoder(Bytes value) {
+    return new Decoder(value, hasController(value) ? value.byteAt(0) : Encoder.FORMAT);
+  }
+
+  private static boolean hasController(Bytes value) {
+    return value.byteAt(0) == CONTROLLED_FORMAT || value.byteAt(0) == REFERENCED_FORMAT;
   }
 
   Bytes encode() {

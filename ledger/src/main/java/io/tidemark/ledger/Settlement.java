@@ -4,7 +4,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Transaction;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -100,9 +99,13 @@ final class Settlement {
     Cycles.requireNotJustClosed(tx);
     sums.forEach((account, sum) -> requireMayTakePart(tx, account, sum));
     // Credits go first, so that a lack of funds does not hide a payee that does not exist.
-    sums.entrySet().stream()
-        .sorted(Comparator.comparing(sum -> sum.getValue() < 0))
-        .forEach(sum -> funds.add(tx, sum.getKey(), netting.currency(), sum.getValue()));
+    for (boolean debits : new boolean[] {false, true}) {
+      for (Map.Entry<String, Long> sum : sums.entrySet()) {
+        if ((sum.getValue() < 0) == debits) {
+          funds.add(tx, sum.getKey(), netting.currency(), sum.getValue());
+        }
+      }
+    }
     String sender = tx.caller().name();
     Map<String, List<Netting.Leg>> shares = new LinkedHashMap<>();
     shares.put(sender, new ArrayList<>());

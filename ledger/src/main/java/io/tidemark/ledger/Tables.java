@@ -40,9 +40,7 @@ public final class Tables {
   /** Open holds under {@code PAYEE_BANK/}, which {@link Keys#bank} builds. */
   public static final Index HOLDS_BY_PAYEE =
       new Index(
-          "l.payee",
-          (key, value) -> Keys.bank(Keys.bankOf(Hold.decode(key, value).to())),
-          Access.BANK);
+          "l.payee", (key, value) -> Keys.bank(Keys.bankOf(Hold.payeeIn(value))), Access.BANK);
 
   /** {@code PAYER_BANK/NAME} to an open {@link Hold}. A hold is deleted when it closes. */
   public static final Table HOLDS = granted("l.ho", Layout.SMALL).withIndex(HOLDS_BY_PAYEE);

@@ -1,5 +1,6 @@
 package io.tidemark.store;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -264,6 +265,15 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
       values[i] = found == null ? stored[next++] : WindowView.valueOf(found);
     }
     return values;
+  }
+
+  /**
+   * Brings into the processor's cache what will show these keys of new request IDs to be absent.
+   * Keep the result, or the compiler drops the loads.
+   */
+  public long prefetchRequests(List<StoredKey> keys) {
+    return window.prefetchAbsent(keys, baseSeqno)
+        + base.prefetchRequests(Lists.transform(keys, StoredKey::bytes));
   }
 
   /**

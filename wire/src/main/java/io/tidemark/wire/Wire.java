@@ -71,6 +71,12 @@ public final class Wire {
     return bytes.isEmpty() ? Bytes.EMPTY : Bytes.wrap(bytes.toByteArray());
   }
 
+  /** Like {@link #bytes(ByteString)}, with no copy of a parsed field's own array. */
+  public static Bytes shared(ByteString bytes) {
+    byte[] whole = WholeArray.of(bytes);
+    return whole == null ? bytes(bytes) : Bytes.wrap(whole);
+  }
+
   public static Status status(TxStatus status) {
     return switch (status) {
       case PENDING -> Status.STATUS_PENDING;

@@ -18,10 +18,19 @@ import io.tidemark.wire.v1.KeyRead;
 import io.tidemark.wire.v1.Wait;
 import io.tidemark.wire.v1.WriteRequest;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a write on the wire into the store's request, which the store authorises and checks. */
 public final class WriteRequests {
   private static final Decline OUT_OF_BOUNDS = new Decline("out_of_bounds");
+
+  private static final int LONGEST_KNOWN_NAME = 2 * Limits.NAME_CHARS;
+
+  /**
+   * Recent names of procedures, by their hashes. Each later thread then finds a write's name in its
+   * cache, with the hash worked out. Threads race for the places, which does no harm.
+   */
+  private static final @Nullable String[] KNOWN_NAMES = new String[256];
 
   private WriteRequests() {}
 
@@ -35,7 +44,8 @@ public final class WriteRequests {
         switch (write.getBodyCase()) {
           case CALL ->
               new Operation.Call(
-                  write.getCall().getProcedure(), Wire.bytes(write.getCall().getArguments()));
+                  known(write.getCall().getProcedure()),
+                  Wire.shared(write.getCall().getArguments()));
           case COMMIT -> commit(write.getCommit());
           case CANCEL -> {
             if (!write.getCancel()) {
@@ -47,8 +57,21 @@ public final class WriteRequests {
           case BODY_NOT_SET ->
               throw TidemarkException.badRequest("a write needs a call or a commit");
         };
-    Bytes requestId = write.getRequestId().isEmpty() ? null : Wire.bytes(write.getRequestId());
+    Bytes requestId = write.getRequestId().isEmpty() ? null : Wire.shared(write.getRequestId());
     return new Request(caller, requestId, write.getFirstAttemptMs(), operation);
+  }
+
+  private static String known(String name) {
+    if (name.length() > LONGEST_KNOWN_NAME) {
+      return name;
+    }
+    int place = name.hashCode() & (KNOWN_NAMES.length - 1);
+    String known = KNOWN_NAMES[place];
+    if (known != null && known.equals(name)) {
+      return known;
+    }
+    KNOWN_NAMES[place] = name;
+    return name;
   }
 
   private static Operation commit(Commit commit) {
@@ -79,7 +102,7 @@ public final class WriteRequests {
       throw TidemarkException.badRequest("a mutation needs a key");
     }
     if (mutation.hasPut()) {
-      return new Mutation.Put(table, key, Wire.bytes(mutation.getPut()));
+      return new Mutation.Put(table, key, Wire.shared(mutation.getPut()));
     }
     if (mutation.hasAdd()) {
       Add add = mutation.getAdd();

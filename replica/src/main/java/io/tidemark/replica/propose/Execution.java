@@ -4,6 +4,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.lead.Slot;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
+import io.tidemark.store.txn.execute.ScannedRequest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class Execution {
 
   final Submission write;
   final Mode mode;
+  final ScannedRequest scanned;
 
   @Nullable TidemarkException error;
   @Nullable Slot prepared;
@@ -47,6 +49,7 @@ final class Execution {
   Execution(Submission write, Mode mode) {
     this.write = write;
     this.mode = mode;
+    scanned = new ScannedRequest(write.request);
   }
 
   /** What the run will cost the leader. */

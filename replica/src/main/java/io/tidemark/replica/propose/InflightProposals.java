@@ -16,7 +16,6 @@ import io.tidemark.replica.status.WriteStage;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.execute.WriteCodec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -208,13 +207,11 @@ final class InflightProposals {
   Execution.Mode modeFor(Submission write) {
     if (contact.replicaStatus().leading()) {
       boolean isPlain =
-          write.onlyTerm == Submission.ANY_TERM
-              && write.proposed == null
-              && WriteCodec.isWorthRunning(write.write.request().operation());
+          write.onlyTerm == Submission.ANY_TERM && write.proposed == null && write.isWorthRunning;
       return isPlain ? Execution.Mode.LEADING_FLAT : Execution.Mode.LEADING;
     }
     boolean inVain = write.staleRuns >= MOST_STALE_RUNS || contact.nowNanos() < unrunUntilNanos;
-    return inVain ? Execution.Mode.UNRUN : Execution.Mode.EARLY;
+    return inVain || !write.isWorthRunning ? Execution.Mode.UNRUN : Execution.Mode.EARLY;
   }
 
   /** Adds a finished run to the open batch, and sends that if it is full. */
@@ -227,7 +224,7 @@ final class InflightProposals {
       openedNanos = write.startedNanos;
     }
     open.add(write);
-    openIsUrgent |= write.write.waitsFor() == Write.Wait.PENDING;
+    openIsUrgent |= write.wait == Write.Wait.PENDING;
     openBytes += write.chargedBytes;
     if (run.prepared != null) {
       openSlots.add(run.prepared);
@@ -341,7 +338,7 @@ final class InflightProposals {
         if (!absent) {
           write.mayHaveCommittedIn = Math.min(write.mayHaveCommittedIn, offer.term);
         }
-        if (absent || write.write.request().requestId() != null) {
+        if (absent || write.request.requestId() != null) {
           writeQueue.putBack(write);
         } else {
           replies.fail(write, UNANSWERED);

@@ -107,7 +107,7 @@ final class Replies {
 
   /** Returns the writer for one answer, and notes that it must be woken. */
   private Write tell(Submission write) {
-    Runnable wakeUp = write.write.wakeUp();
+    Runnable wakeUp = write.wakeUp;
     if (wakeUp != null && !wakeUps.contains(wakeUp)) {
       wakeUps.add(wakeUp);
     }
@@ -137,7 +137,7 @@ final class Replies {
       this.write = write;
       // A later leader may have called a duplicate's ID Invalid before this resend began. Only a
       // majority could rule that out without clocks, and its answer is the commit.
-      Write.Wait asked = write.write.waitsFor();
+      Write.Wait asked = write.wait;
       this.wait = outcome.duplicate() && asked == Write.Wait.PENDING ? Write.Wait.FINAL : asked;
       this.outcome = outcome;
       this.answeredTerm = answeredTerm;

@@ -9,8 +9,10 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.execute.ScannedRequest;
 import io.tidemark.store.txn.execute.WriteCodec;
 import io.tidemark.store.txn.time.ReadTimer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -134,7 +136,7 @@ public final class Runner {
 
   /** What {@link #run} will run. */
   public Request request() {
-    return batch.get(position).write.write.request();
+    return batch.get(position).write.request;
   }
 
   /** Runs user code and may wait for the disk. It holds no lock, and never throws. */
@@ -143,6 +145,9 @@ public final class Runner {
     reads = preparer.newReadTimer();
     run.offset = flat.size();
     try {
+      if (position == 0 && batch.size() > 1) {
+        scanAhead();
+      }
       execute(request(), run);
     } catch (TidemarkException refusal) {
       run.error = refusal;
@@ -187,16 +192,30 @@ public final class Runner {
         && claimed.compareAndSet(position - 1, position);
   }
 
+  /** Its time is not the first write's, whose identity would sit out turns for it. */
+  private void scanAhead() {
+    List<ScannedRequest> requests = new ArrayList<>(batch.size());
+    for (Execution run : batch) {
+      if (run.mode == Mode.EARLY || run.mode == Mode.LEADING_FLAT) {
+        requests.add(run.scanned);
+      }
+    }
+    if (requests.size() > 1) {
+      ScannedRequest.scanAhead(requests, head());
+      runStartNanos = clock.getAsLong();
+    }
+  }
+
   private void execute(Request request, Execution run) {
     if (run.mode == Mode.LEADING) {
       run.prepared = Slot.prepare(preparer, head(), request, reads);
       run.result = run.prepared.proposed;
     } else if (run.mode == Mode.LEADING_FLAT) {
-      Slot slot = Slot.propose(preparer, head(), request, reads, flat);
+      Slot slot = Slot.propose(preparer, head(), run.scanned, reads, flat);
       run.prepared = slot.run == null ? null : slot;
       run.result = slot.proposed;
-    } else if (run.mode == Mode.EARLY && WriteCodec.isWorthRunning(request.operation())) {
-      Prepared.Ending ending = preparer.propose(head(), request, reads, flat);
+    } else if (run.mode == Mode.EARLY) {
+      Prepared.Ending ending = preparer.propose(head(), run.scanned, reads, flat);
       run.duplicate = ending.duplicate();
       run.result = ending.result();
     } else {

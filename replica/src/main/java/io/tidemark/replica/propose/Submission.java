@@ -3,7 +3,9 @@ package io.tidemark.replica.propose;
 import io.tidemark.replica.flow.Delay;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
+import io.tidemark.store.txn.execute.WriteCodec;
 import org.jspecify.annotations.Nullable;
 
 /** One write, from the moment that the proposer takes it until its last answer. */
@@ -13,6 +15,16 @@ final class Submission {
 
   final Write write;
   final Share share;
+
+  // What the write says of itself, asked once: its objects are in another processor's cache.
+  final Request request;
+  final Write.Wait wait;
+  final long bytes;
+  final @Nullable Runnable wakeUp;
+
+  /** Whether a run that is sent as bytes could spare the sequencer work. */
+  final boolean isWorthRunning;
+
   final long submittedNanos;
 
   /** The procedure that it calls, or null if it is not a call. */
@@ -71,8 +83,12 @@ final class Submission {
     this.share = share;
     this.onlyTerm = onlyTerm;
     this.submittedNanos = nowNanos;
-    procedure =
-        write.request().operation() instanceof Operation.Call call ? call.procedure() : null;
+    request = write.request();
+    wait = write.waitsFor();
+    bytes = write.bytes();
+    wakeUp = write.wakeUp();
+    isWorthRunning = WriteCodec.isWorthRunning(request.operation());
+    procedure = request.operation() instanceof Operation.Call call ? call.procedure() : null;
   }
 
   /** Tells the writer where the time went, if that is of interest. It is about to be answered. */

@@ -78,7 +78,7 @@ final class Watchdog {
     if (!runner.overdue && nowNanos - write.startedNanos > limit.toNanos()) {
       runner.overdue = true;
       TidemarkException error = runner.reads.overdue(describe(write));
-      note.accept(error.getMessage() + " for " + write.write.request().caller().name());
+      note.accept(error.getMessage() + " for " + write.request.caller().name());
       refuse(runner, write, error);
     }
     return runner.overdue;

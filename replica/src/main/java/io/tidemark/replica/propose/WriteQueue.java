@@ -341,12 +341,12 @@ final class WriteQueue {
   }
 
   private void enterQueue(Submission write) {
-    write.share.addQueued(write.write.bytes());
+    write.share.addQueued(write.bytes);
     confined += write.onlyTerm == Submission.ANY_TERM ? 0 : 1;
   }
 
   private void leaveQueue(Submission write) {
-    write.share.addQueued(-write.write.bytes());
+    write.share.addQueued(-write.bytes);
     confined -= write.onlyTerm == Submission.ANY_TERM ? 0 : 1;
     write.write.started();
   }

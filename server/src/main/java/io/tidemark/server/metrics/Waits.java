@@ -5,9 +5,9 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPoin
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * A histogram of how long writes waited for their final status. Every write is counted twice, by
@@ -23,30 +23,29 @@ public final class Waits {
   private static final long[] BOUNDS_NANOS =
       BOUNDS_MS.stream().mapToLong(ms -> ms * 1_000_000).toArray();
 
-  private final LongAdder[] buckets =
-      Stream.generate(LongAdder::new).limit(BOUNDS_NANOS.length + 1).toArray(LongAdder[]::new);
-  private final LongAdder micros = new LongAdder();
+  /** The sum in microseconds, and then the buckets. One array is fewer misses of the cache. */
+  private final AtomicLongArray sums = new AtomicLongArray(BOUNDS_NANOS.length + 2);
 
   public void add(long nanos) {
     int found = Arrays.binarySearch(BOUNDS_NANOS, nanos);
-    buckets[found < 0 ? -found - 1 : found].increment();
-    micros.add(nanos / 1000);
+    sums.incrementAndGet(1 + (found < 0 ? -found - 1 : found));
+    sums.addAndGet(0, nanos / 1000);
   }
 
   /** The count in each bucket by itself. */
   public List<Long> counts() {
-    return Stream.of(buckets).map(LongAdder::sum).toList();
+    return IntStream.range(1, sums.length()).mapToObj(sums::get).toList();
   }
 
   long totalMicros() {
-    return micros.sum();
+    return sums.get(0);
   }
 
   HistogramDataPointSnapshot snapshot(Labels labels) {
     DoubleStream seconds = BOUNDS_MS.stream().mapToDouble(ms -> ms / 1e3);
     return HistogramDataPointSnapshot.builder()
         .labels(labels)
-        .sum(micros.sum() / 1e6)
+        .sum(totalMicros() / 1e6)
         .classicHistogramBuckets(
             ClassicHistogramBuckets.of(
                 DoubleStream.concat(seconds, DoubleStream.of(Double.POSITIVE_INFINITY)).toArray(),

@@ -88,15 +88,12 @@ public final class ByteWriter {
   }
 
   /** The length and the bytes of a valid name, which is ASCII. */
+  @SuppressWarnings("deprecation") // It keeps each character's low byte, with no copy between.
   public ByteWriter putName(String name) {
     int length = name.length();
     putNumber(length).reserve(length);
-    byte[] bytes = array;
-    int at = size;
-    for (int i = 0; i < length; i++) {
-      bytes[at + i] = (byte) name.charAt(i);
-    }
-    size = at + length;
+    name.getBytes(0, length, array, size);
+    size += length;
     return this;
   }
 

@@ -33,6 +33,11 @@ public interface View extends AutoCloseable {
     return values;
   }
 
+  /** Loads what a {@link #get} of new request IDs' keys needs from memory. Keep the result. */
+  default long prefetchRequests(List<byte[]> keys) {
+    return 0;
+  }
+
   /** The rows of a range, whose ends are of one family. */
   Cursor scan(ScanRange range);
 

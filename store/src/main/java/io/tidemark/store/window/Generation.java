@@ -260,6 +260,15 @@ final class Generation {
     return (int) sum;
   }
 
+  /** See {@link WindowView#prefetchAbsent}. */
+  long prefetchFilter(int[] hashes) {
+    long sum = 0;
+    for (int hash : hashes) {
+      sum += filter[hash & (filter.length - 1)];
+    }
+    return sum;
+  }
+
   /** See {@link Window#forEachWritten}. Returns false if the visitor has had enough. */
   boolean forEachWritten(Spans spans, long after, long upTo, Window.Visitor visitor) {
     for (int i = size.getAcquire() - 1; i >= 0 && arena.seqno(writes[i]) > after; i--) {

@@ -170,6 +170,18 @@ final class Versions {
     return false;
   }
 
+  /** See {@link WindowView#prefetchAbsent}. */
+  long prefetchFilters(int[] hashes, long needed) {
+    long sum = 0;
+    for (Slice slice : slices) {
+      sum += slice.generation.prefetchFilter(hashes);
+      if (slice.generation.firstSeqno() <= needed) {
+        break;
+      }
+    }
+    return sum;
+  }
+
   /** See {@link Window#prefetch}. */
   int prefetch(int[] hashes, int count, long after, int oldAddress) {
     int needed = Math.min(slices.length, 1);

@@ -5,6 +5,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.window.counter.CounterTags;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -123,6 +124,13 @@ public final class WindowView {
         values[i] = find(keys[i], drained, upTo);
       }
     }
+  }
+
+  /** Loads what a {@link #find} of each key needs if the window lacks it. Keep the result. */
+  public long prefetchAbsent(List<StoredKey> keys, long drained) {
+    int[] hashes = new int[keys.size()];
+    Arrays.setAll(hashes, i -> keys.get(i).hashCode());
+    return versions.prefetchFilters(hashes, drained);
   }
 
   /**

@@ -13,6 +13,7 @@ import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.LeadersHash;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.HeadReply;
+import java.nio.ByteBuffer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +32,22 @@ public final class GivenHeads {
    * @param keyLine the note's last line. It is most of the note and seldom changes
    */
   record Signed(SignedHead whole, ByteString start, ByteString keyLine) {
-    static Signed of(SignedHead signed) {
+    /** It shares an unchanged line with the head before, so that sessions need not compare them. */
+    static Signed of(SignedHead signed, @Nullable Signed before) {
       byte[] note = signed.note().array();
       int cut = note.length - 1;
       while (note[cut - 1] != '\n') {
         cut--;
       }
       ByteString bytes = Wire.bytes(signed.note());
-      return new Signed(signed, bytes.substring(0, cut), bytes.substring(cut));
+      boolean isSameLine =
+          before != null
+              && before
+                  .keyLine
+                  .asReadOnlyByteBuffer()
+                  .equals(ByteBuffer.wrap(note, cut, note.length - cut));
+      return new Signed(
+          signed, bytes.substring(0, cut), isSameLine ? before.keyLine : bytes.substring(cut));
     }
 
     /** For a header. Sessions have no use for it, and most heads go only to them. */
@@ -133,7 +142,7 @@ public final class GivenHeads {
   private synchronized Signed sign(Head head) {
     Signed last = signed;
     if (last == null || !reaches(last, head)) {
-      last = Signed.of(signer.sign(head, treeWithin.apply(head)));
+      last = Signed.of(signer.sign(head, treeWithin.apply(head)), last);
       signed = last;
     }
     return last;

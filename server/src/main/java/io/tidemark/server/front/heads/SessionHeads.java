@@ -111,6 +111,7 @@ public final class SessionHeads {
   }
 
   /** Adds what is new to a message that has its replies already. */
+  @SuppressWarnings("ReferenceEquality") // Each head is made once, and a repeat would do no harm.
   public void addTo(ServerMessage.Builder message) {
     if (owesAgreedHead) {
       owesAgreedHead = false;
@@ -125,14 +126,14 @@ public final class SessionHeads {
     }
     if (message.getRepliesCount() + message.getFinalsCount() > 0) {
       Unsigned unsigned = heads.given().unsigned();
-      if (unsigned != null && !unsigned.equals(toldUnsigned)) {
+      if (unsigned != null && unsigned != toldUnsigned) {
         message.setHead(unsigned.token());
         toldUnsigned = unsigned;
       }
     }
     Signed signed = hasPassed ? heads.given().signed() : null;
     Signed told = toldSigned;
-    if (signed != null && !signed.equals(told)) {
+    if (signed != null && signed != told) {
       message.setSignedHead(signed.start());
       if (told == null || !told.keyLine().equals(signed.keyLine())) {
         message.setHeadKey(signed.keyLine());

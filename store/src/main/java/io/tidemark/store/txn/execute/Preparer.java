@@ -8,7 +8,6 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
-import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
@@ -161,10 +160,17 @@ public final class Preparer {
    * @return an ending that has a result if the run was appended, and none if the request was
    */
   public Ending propose(Snapshot snapshot, Request request, ReadTimer reads, ByteWriter proposal) {
+    return propose(snapshot, new ScannedRequest(request), reads, proposal);
+  }
+
+  /** The same, for a request that may have been scanned with its batch. */
+  public Ending propose(
+      Snapshot snapshot, ScannedRequest scanned, ReadTimer reads, ByteWriter proposal) {
+    Request request = scanned.request();
     var attempt = new Attempt<>(this, request, request, wallMillis());
     var context =
         new TransactionContext(catalogs, options, attempt, snapshot, reads, PredictedWrites.NONE);
-    context.trustBuiltInCode();
+    context.runOnExecutor(scanned);
     context.readWriteSet().stopAtRanges();
     Ending ending = run(attempt, context, snapshot, reads, PredictedWrites.NONE);
     if (ending instanceof Ending.Ran && ship(attempt, context, snapshot, ending, proposal)) {
@@ -182,15 +188,15 @@ public final class Preparer {
    */
   public <T> Ending proposeOwn(
       Snapshot snapshot,
-      Request request,
+      ScannedRequest scanned,
       T token,
       ReadTimer reads,
       ByteWriter proposal,
       Consumer<Prepared<T>> unshipped) {
-    var attempt = new Attempt<>(this, request, token, wallMillis());
+    var attempt = new Attempt<>(this, scanned.request(), token, wallMillis());
     var context =
         new TransactionContext(catalogs, options, attempt, snapshot, reads, PredictedWrites.NONE);
-    context.trustBuiltInCode();
+    context.runOnExecutor(scanned);
     Ending ending = run(attempt, context, snapshot, reads, PredictedWrites.NONE);
     if (!(ending instanceof Ending.Ran && ship(attempt, context, snapshot, ending, proposal))) {
       unshipped.accept(prepared(attempt, context, snapshot, ending));
@@ -401,11 +407,7 @@ public final class Preparer {
     RequestRecord record = null;
     try {
       requireWriter(attempt.request);
-      JsonDocument arguments =
-          attempt.request.operation() instanceof Operation.Call call
-              ? context.argumentsOf(call)
-              : null;
-      record = RequestRecord.of(attempt.request, attempt.millis, arguments);
+      record = context.scanned().recordAt(attempt.millis);
       ending = execute(attempt, record, context, snapshot, reads);
       context.time().requireInTime(context.finish());
     } catch (Throwable e) { // Whatever user code throws, a stack overflow too, harms only itself.
@@ -529,7 +531,7 @@ public final class Preparer {
     context.begin(procedure, json, kind);
     return procedure
         .body()
-        .run(context, Json.readArguments(context.argumentsOf(call), procedure.arguments()));
+        .run(context, Json.readArguments(context.scanned().arguments(call), procedure.arguments()));
   }
 
   private static Result resultOf(@Nullable Object returned, int limit) {

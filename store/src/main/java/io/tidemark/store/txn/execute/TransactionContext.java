@@ -10,7 +10,6 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
@@ -82,7 +81,7 @@ final class TransactionContext implements StoredTransaction {
   private @Nullable Reader rights;
   private Preparer.@Nullable RetiredRecords retiredRecords;
   private @Nullable Catalog catalog;
-  private @Nullable JsonDocument scannedArguments;
+  private @Nullable ScannedRequest scanned;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
   private boolean isHalfDone;
@@ -129,7 +128,8 @@ final class TransactionContext implements StoredTransaction {
    * For a run at the foot of a node's executor. A procedure that is in no jar is then the program's
    * own, and has no deep recursion, so its operations need not each ask for room on the stack.
    */
-  void trustBuiltInCode() {
+  void runOnExecutor(ScannedRequest scannedAhead) {
+    scanned = scannedAhead;
     trustsBuiltInCode = true;
   }
 
@@ -194,12 +194,11 @@ final class TransactionContext implements StoredTransaction {
     return calls;
   }
 
-  /** The arguments of the request's own call, scanned once for both its fingerprint and binding. */
-  JsonDocument argumentsOf(Operation.Call call) {
-    if (scannedArguments == null) {
-      scannedArguments = JsonDocument.scan(call.arguments().array());
+  ScannedRequest scanned() {
+    if (scanned == null) {
+      scanned = new ScannedRequest(request);
     }
-    return scannedArguments;
+    return scanned;
   }
 
   /** Found at first use, since that may read the disk and fail. */

@@ -66,6 +66,19 @@ public final class BloomBits implements AutoCloseable {
     }
   }
 
+  /** Loads the words of the first of these hashes, side by side. Keep the result. */
+  public long prefetchHashes(long[] hashes, int count) {
+    long bits = 0;
+    try {
+      for (int i = 0; i < count; i++) {
+        bits ^= words.get(ValueLayout.JAVA_BYTE, offsetOf(hashes[i]));
+      }
+    } catch (IllegalStateException arenaClosed) {
+      throw Refusals.closed();
+    }
+    return bits;
+  }
+
   public void clear() {
     words.fill((byte) 0);
   }

@@ -255,6 +255,10 @@ public final class ReadState implements RecordSource {
     return shared.shortcuts.contains(shortcut);
   }
 
+  Frontiers frontiers() {
+    return frontiers;
+  }
+
   RecordFiles recordFiles() {
     return shared.recordFiles;
   }

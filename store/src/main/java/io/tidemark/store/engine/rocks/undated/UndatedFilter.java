@@ -120,6 +120,12 @@ public final class UndatedFilter implements AutoCloseable {
         && isCurrent(now);
   }
 
+  /** Loads the words that {@link #provesAbsent} needs first, for the first of these hashes. */
+  public long prefetch(long[] hashes, int count) {
+    Cover now = cover;
+    return now == null ? 0 : now.latest.prefetchHashes(hashes, count);
+  }
+
   /** Takes the next step of a fold, if one is due. Call it between writes, every second or so. */
   public void advance(long seqno, long flushedSeqno, long freeBytes) {
     if (!work.isDone()) {
