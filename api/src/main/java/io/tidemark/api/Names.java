@@ -2,6 +2,13 @@ package io.tidemark.api;
 
 /** The one rule for names of tables, procedures, identities, nodes and regions. */
 public final class Names {
+  private static final byte PLAIN = 0;
+  private static final byte MARK = 1;
+  private static final byte FOREIGN = 2;
+
+  /** By character. A branch on each would be mispredicted wherever letters and digits mix. */
+  private static final byte[] KINDS = kinds();
+
   private Names() {}
 
   /** Whether the name has 1 to 64 ASCII letters, digits, dots, dashes and underscores. */
@@ -14,14 +21,25 @@ public final class Names {
     if (to <= from || to - from > Limits.NAME_CHARS) {
       return false;
     }
-    for (int i = from; i < to; i++) {
-      char c = text.charAt(i);
-      boolean plain = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9');
-      if (!plain && (i == from || (c != '.' && c != '-' && c != '_'))) {
-        return false;
-      }
+    int kinds = kindOf(text.charAt(from)) == PLAIN ? PLAIN : FOREIGN;
+    for (int i = from + 1; i < to; i++) {
+      kinds |= kindOf(text.charAt(i));
     }
-    return true;
+    return kinds < FOREIGN;
+  }
+
+  /** At least {@link #FOREIGN} for a character beyond the table. */
+  private static int kindOf(char c) {
+    return KINDS[c & 0xFF] | (c & 0xFF00);
+  }
+
+  private static byte[] kinds() {
+    byte[] kinds = new byte[256];
+    for (int c = 0; c < kinds.length; c++) {
+      boolean plain = (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9');
+      kinds[c] = plain ? PLAIN : c == '.' || c == '-' || c == '_' ? MARK : FOREIGN;
+    }
+    return kinds;
   }
 
   /** Returns the name, or refuses it with a message that says what kind of name it is. */

@@ -15,7 +15,7 @@ public final class Keys {
 
   /** The prefix of all that a bank owns, and its key in the index of holds by payee. */
   public static Bytes bank(String bank) {
-    return Bytes.utf8(Names.require("the", bank) + '/');
+    return joined(Names.require("the", bank), '/', "", 0);
   }
 
   /**
@@ -23,18 +23,17 @@ public final class Keys {
    * checks the currency by finding the key, without reading the account.
    */
   public static Bytes balance(String account, String currency) {
-    return Bytes.utf8(account + ',' + currency);
+    return joined(account, ',', currency, 0);
   }
 
   /** The key of a bank's net position, and of what it was funded with. */
   public static Bytes position(String bank, String currency) {
-    return Bytes.utf8(bank + '/' + currency);
+    return joined(bank, '/', currency, 0);
   }
 
   /** The prefix of the payments from one bank to another. They follow in commit order. */
   public static Bytes payments(String payerBank, String payeeBank) {
-    return Bytes.utf8(
-        Names.require("the", payerBank) + '/' + Names.require("the", payeeBank) + '/');
+    return joined(Names.require("the", payerBank), '/', Names.require("the", payeeBank), 1);
   }
 
   /** The bank in {@code BANK/NAME}. */
@@ -66,6 +65,32 @@ public final class Keys {
             position,
             bankEnd,
             position.length);
+  }
+
+  /**
+   * Two texts with a mark between them, and so many more after them. A payment makes seven keys, so
+   * ASCII goes straight into the key's array.
+   */
+  private static Bytes joined(String first, char mark, String second, int marksAfter) {
+    byte[] key = new byte[first.length() + 1 + second.length() + marksAfter];
+    key[first.length()] = (byte) mark;
+    for (int i = 1; i <= marksAfter; i++) {
+      key[key.length - i] = (byte) mark;
+    }
+    return (copy(first, key, 0) | copy(second, key, first.length() + 1)) < 0x80
+        ? Bytes.wrap(key)
+        : Bytes.utf8(first + mark + second + String.valueOf(mark).repeat(marksAfter));
+  }
+
+  /** Returns the bits that are set in any of the characters. */
+  private static int copy(String text, byte[] key, int at) {
+    int bits = 0;
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      key[at + i] = (byte) c;
+      bits |= c;
+    }
+    return bits;
   }
 
   static String localPart(String name) {

@@ -2,6 +2,7 @@ package io.tidemark.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -9,6 +10,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.v1.Failure;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,6 +28,17 @@ class WireTest {
     assertThat(received.code()).isEqualTo(code);
     assertThat(received.retryAfter()).isEqualTo(Duration.ofMillis(40));
     assertThat(received.version()).contains(new TxId(2, 451));
+  }
+
+  @Test
+  void onlyAnArrayThatHoldsNothingElseIsShared() {
+    ByteString whole = ByteString.copyFromUtf8("a".repeat(100) + "b".repeat(100));
+
+    assertThat(Wire.shared(whole).array()).isSameAs(Wire.shared(whole).array());
+    for (ByteString bytes :
+        List.of(whole, whole.substring(0, 100), whole.concat(whole), ByteString.EMPTY)) {
+      assertThat(Wire.shared(bytes).array()).isEqualTo(bytes.toByteArray());
+    }
   }
 
   @Test

@@ -5,7 +5,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 
 /** Finds the tokens in JSON that the node has written, so that it can add to those very bytes. */
 public final class WrittenJson {
@@ -34,6 +38,21 @@ public final class WrittenJson {
   public static JsonParser tokensOf(byte[] json) throws IOException {
     String masked = new String(json, ISO_8859_1).replace("\\uD", "\\uE").replace("\\ud", "\\ue");
     return UNLIMITED.createParser(masked.toCharArray()); // One character for each byte.
+  }
+
+  /** All names that the mapper may write for a plain record's own fields. Empty for other types. */
+  public static Optional<List<String>> namesOf(Class<?> type, ObjectMapper mapper) {
+    if (!type.isRecord() || !PlainTypes.isPlain(type)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        mapper
+            .getSerializationConfig()
+            .introspect(mapper.constructType(type))
+            .findProperties()
+            .stream()
+            .map(BeanPropertyDefinition::getName)
+            .toList());
   }
 
   /** Where the parser's token starts. */

@@ -7,7 +7,7 @@ import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
-import io.tidemark.store.txn.execute.ScannedRequest;
+import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.time.ReadTimer;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.lead.Slot;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.execute.ScannedRequest;
+import io.tidemark.store.txn.request.ScannedRequest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

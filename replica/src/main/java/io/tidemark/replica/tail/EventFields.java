@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.common.base.CharMatcher;
+import io.tidemark.api.Json;
 import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.json.WrittenJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Keeps an application's fields from hiding those that the node adds to an event. */
@@ -19,7 +21,26 @@ final class EventFields {
       NODES.stream().map(name -> name.getBytes(US_ASCII)).toArray(byte[][]::new);
   private static final CharMatcher UNDERSCORE = CharMatcher.is('_');
 
+  private static final ClassValue<Boolean> HARMLESS_TYPES =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return WrittenJson.namesOf(type, Json.MAPPER)
+              .filter(names -> Collections.disjoint(names, NODES))
+              .isPresent();
+        }
+      };
+
   private EventFields() {}
+
+  /** An event's fields as an object, {@link #renamed} unless their type rules a clash out. */
+  static byte[] of(Object fields) {
+    byte[] object = Json.write(fields).array();
+    if (object[0] != '{') {
+      throw new IllegalArgumentException("an event's fields must be a record or a map");
+    }
+    return HARMLESS_TYPES.get(fields.getClass()) ? object : renamed(object);
+  }
 
   /**
    * The object, with an underscore after each name that is the node's. If there is one, names like

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
 import io.tidemark.api.procedure.RowChange;
@@ -95,11 +94,7 @@ public final class LoggedEvent {
   }
 
   private Event render(Object made) {
-    byte[] fields = Json.write(made).array();
-    if (fields[0] != '{') {
-      throw new IllegalArgumentException("an event's fields must be a record or a map");
-    }
-    fields = EventFields.renamed(fields);
+    byte[] fields = EventFields.of(made);
     TxId id = row.transaction().id();
     String cursor = row.position().toString();
     // Names, IDs and cursors have no character that JSON would escape.

@@ -21,6 +21,7 @@ public final class LoggedRow {
               : Integer.compare(one.number, other.number);
 
   private final LoggedTransaction transaction;
+  private final long seqno;
   private final int number;
   private final String table;
   private final Bytes key;
@@ -33,6 +34,7 @@ public final class LoggedRow {
   /** The write that the batch is at. */
   LoggedRow(LoggedTransaction transaction, int number, String table, BatchReader batch) {
     this.transaction = transaction;
+    seqno = transaction.id().seqno();
     this.number = number;
     this.table = table;
     byte[] stored = batch.keyArray();
@@ -46,6 +48,7 @@ public final class LoggedRow {
 
   private LoggedRow(LoggedRow same, Bytes value) {
     transaction = same.transaction;
+    seqno = same.seqno;
     number = same.number;
     table = same.table;
     key = same.key;
@@ -76,7 +79,7 @@ public final class LoggedRow {
   }
 
   public long seqno() {
-    return transaction.id().seqno();
+    return seqno;
   }
 
   /** The place just after this row. It is the same on every node. */
@@ -85,8 +88,8 @@ public final class LoggedRow {
   }
 
   public boolean follows(FeedPosition position) {
-    long seqno = position.id().seqno();
-    return seqno() > seqno || (seqno() == seqno && number > position.rows());
+    long passed = position.id().seqno();
+    return seqno > passed || (seqno == passed && number > position.rows());
   }
 
   public String table() {

@@ -1,8 +1,11 @@
 package io.tidemark.replica.tail;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import java.util.List;
@@ -15,6 +18,19 @@ class EventFieldsTest {
   void anEventsOwnFieldsHideNoneOfTheNodes() {
     assertThat(renamed("{'type':'buy','type_':1.10,'cursor':'9.9','inner':{'txid':1}}"))
         .isEqualTo("{'type_':'buy','type__':1.10,'cursor_':'9.9','inner':{'txid':1}}");
+  }
+
+  @Test
+  void aRecordsFieldIsRenamedHoweverItGetsItsName() {
+    record Plain(String type) {}
+    record Named(@JsonProperty("txid") String id) {}
+    record Outer(@JsonUnwrapped Plain inner) {}
+
+    assertThat(EventFields.of(new Plain("a"))).asString(UTF_8).isEqualTo("{\"type_\":\"a\"}");
+    assertThat(EventFields.of(new Named("a"))).asString(UTF_8).isEqualTo("{\"txid_\":\"a\"}");
+    assertThat(EventFields.of(new Outer(new Plain("a"))))
+        .asString(UTF_8)
+        .isEqualTo("{\"type_\":\"a\"}");
   }
 
   @Test

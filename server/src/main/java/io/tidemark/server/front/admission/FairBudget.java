@@ -35,7 +35,8 @@ public final class FairBudget {
 
     /** Whether it is within its share now. One that holds nothing always is. */
     public boolean isWithinShare() {
-      return held.get() <= Math.max(0, capacity - used.get());
+      long all = used.get(); // Mostly that settles it, and is in the processor's cache.
+      return 2 * all <= capacity || held.get() <= Math.max(0, capacity - all);
     }
 
     public long held() {

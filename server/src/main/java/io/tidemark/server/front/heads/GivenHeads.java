@@ -13,7 +13,6 @@ import io.tidemark.server.heads.HeadSigner;
 import io.tidemark.server.heads.LeadersHash;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.HeadReply;
-import java.nio.ByteBuffer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,14 +39,13 @@ public final class GivenHeads {
         cut--;
       }
       ByteString bytes = Wire.bytes(signed.note());
-      boolean isSameLine =
-          before != null
-              && before
-                  .keyLine
-                  .asReadOnlyByteBuffer()
-                  .equals(ByteBuffer.wrap(note, cut, note.length - cut));
-      return new Signed(
-          signed, bytes.substring(0, cut), isSameLine ? before.keyLine : bytes.substring(cut));
+      ByteString line = bytes.substring(cut);
+      // Buffers are compared many bytes at a time, and byte strings one by one.
+      if (before != null
+          && before.keyLine.asReadOnlyByteBuffer().equals(line.asReadOnlyByteBuffer())) {
+        line = before.keyLine;
+      }
+      return new Signed(signed, bytes.substring(0, cut), line);
     }
 
     /** For a header. Sessions have no use for it, and most heads go only to them. */

@@ -37,6 +37,7 @@ import io.tidemark.store.txn.flat.RunHeader;
 import io.tidemark.store.txn.request.EarlierAttempt;
 import io.tidemark.store.txn.request.OldSpellings;
 import io.tidemark.store.txn.request.RequestRecord;
+import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.request.UnfinishedUpgrade;
 import io.tidemark.store.txn.time.Reach;
 import io.tidemark.store.txn.time.ReadTimer;
@@ -447,7 +448,7 @@ public final class Preparer {
       if (earlier != null) {
         return new Ending.Answered(earlier);
       }
-      age.requireNew(attempt, requestId, snapshot);
+      age.requireNew(attempt, requestId, record.packedId(), snapshot);
     }
     requireNotRevoked(request, context);
     if (record.isCancellation()) {

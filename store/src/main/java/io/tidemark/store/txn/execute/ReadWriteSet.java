@@ -427,8 +427,12 @@ final class ReadWriteSet implements StoredReader {
         deferred.set(kept++, deferred.get(i));
       }
     }
-    deferred.subList(kept, deferred.size()).clear();
-    fetchDeferred();
+    if (kept == 0) {
+      deferred.clear();
+    } else {
+      deferred.subList(kept, deferred.size()).clear();
+      fetchDeferred();
+    }
   }
 
   /** Looks up the keys that the run has only written, many at once so that their waits overlap. */

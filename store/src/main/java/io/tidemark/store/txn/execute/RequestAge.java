@@ -30,7 +30,7 @@ record RequestAge(
   private static final long CLOCK_SKEW_MILLIS = Duration.ofMinutes(10).toMillis();
 
   /** Refuses an attempt to run a request that may have run before. */
-  void requireNew(Attempt<?> attempt, Bytes id, Snapshot snapshot) {
+  void requireNew(Attempt<?> attempt, Bytes id, Bytes packedId, Snapshot snapshot) {
     Request request = attempt.request;
     long nowMillis = attempt.millis;
     RequestSpelling.requireSingle(id);
@@ -42,7 +42,7 @@ record RequestAge(
         upgrade.spellingsAt(snapshot),
         cancels ? ErrorCode.BAD_REQUEST : ErrorCode.REQUEST_EXPIRED);
     ErrorCode code = cancels ? ErrorCode.TOO_OLD : ErrorCode.REQUEST_EXPIRED;
-    long dateMillis = RequestId.dateMillis(id);
+    long dateMillis = RequestId.packedDateMillis(packedId.array(), 0, packedId.length());
     // The stated time proves nothing, as a resend may state another. So it can only add refusals.
     long firstMillis = request.firstAttemptMillis();
     long oldestMillis = frozenFloor(snapshot);

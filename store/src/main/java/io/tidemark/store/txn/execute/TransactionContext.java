@@ -41,6 +41,7 @@ import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.flat.KeyAccess;
+import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.time.ReadTimer;
 import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.StoredKey;

@@ -111,6 +111,11 @@ public final class RequestRecord {
         : new Envelope(envelope.millis(), envelope.caller(), envelope.procedure(), Bytes.EMPTY, 0);
   }
 
+  /** Empty if the request has no ID. */
+  public Bytes packedId() {
+    return envelope.packedId();
+  }
+
   public boolean isCancellation() {
     return envelope.fingerprint() == CANCELLATION;
   }

@@ -39,7 +39,7 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
-import io.tidemark.store.txn.execute.ScannedRequest;
+import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
 import io.tidemark.store.window.Window;

@@ -1,4 +1,4 @@
-package io.tidemark.store.txn.execute;
+package io.tidemark.store.txn.request;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TidemarkException;
@@ -6,7 +6,6 @@ import io.tidemark.api.json.JsonDocument;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
-import io.tidemark.store.txn.request.RequestRecord;
 import io.tidemark.store.window.StoredKey;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +62,7 @@ public final class ScannedRequest {
   }
 
   /** Those of the request's own call, for both its fingerprint and its binding. */
-  JsonDocument arguments(Operation.Call call) {
+  public JsonDocument arguments(Operation.Call call) {
     if (arguments == null) {
       arguments = JsonDocument.scan(call.arguments().array());
     }
@@ -71,7 +70,7 @@ public final class ScannedRequest {
   }
 
   /** Throws if the request's ID is malformed. */
-  RequestRecord recordAt(long millis) {
+  public RequestRecord recordAt(long millis) {
     if (record != null) {
       return record.at(millis);
     }
