@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Consumer;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -34,13 +35,21 @@ public final class Compression {
   /** Below this, building an entropy code's tables is much of the work. */
   private static final int LEAST_WORTH_CODING = 16 << 10;
 
+  // The shortest matches that are sought. A proposal has longer ones than an entry, whose names are
+  // codes already, so leaving out the short ones costs it no bytes and an eighth less time.
+  private static final int ENTRY_MATCH = 5;
+  private static final int MESSAGE_MATCH = 7;
+
+  /** A packer keeps two arrays of up to this size, so that only what it returns is garbage. */
+  private static final int MOST_KEPT_BYTES = 512 << 10;
+
   private static final int LEAST_WORTH_SAMPLING = 32 << 10;
   private static final int SAMPLE_PIECES = 4;
   private static final int PIECE_BYTES = 1024;
   private static final int GLANCED_BYTES = 128;
 
   // Contexts hold native memory, so they are reused. There are as many as were ever busy at once.
-  private static final Deque<ZstdCompressCtx> PACKERS = new ConcurrentLinkedDeque<>();
+  private static final Deque<Packer> PACKERS = new ConcurrentLinkedDeque<>();
   private static final Deque<ZstdDecompressCtx> UNPACKERS = new ConcurrentLinkedDeque<>();
 
   private Compression() {}
@@ -51,55 +60,94 @@ public final class Compression {
   }
 
   public static byte[] pack(byte[] plain) {
-    return pack(plain, THOROUGH);
+    try (Packer packer = Packer.borrow()) {
+      return packer.pack(plain, plain.length, THOROUGH, ENTRY_MATCH, 0);
+    }
   }
 
-  /** For bytes that cross one link and are not stored. If they are few, time counts over size. */
-  public static byte[] packMessage(byte[] plain) {
-    return pack(plain, plain.length < LEAST_WORTH_CODING ? QUICK : THOROUGH);
+  /**
+   * For bytes that cross one link and are not stored. If they are few, time counts over size.
+   *
+   * @param writer writes so many bytes at the start of the array that it is lent
+   * @param headroom how many bytes the result leaves free before the packed ones
+   */
+  public static byte[] packMessage(int length, Consumer<byte[]> writer, int headroom) {
+    try (Packer packer = Packer.borrow()) {
+      byte[] plain = packer.input.withRoom(length);
+      writer.accept(plain);
+      int level = length < LEAST_WORTH_CODING ? QUICK : THOROUGH;
+      return packer.pack(plain, length, level, MESSAGE_MATCH, headroom);
+    }
   }
 
-  private static byte[] pack(byte[] plain, int level) {
-    if (plain.length >= LEAST_WORTH_PACKING && mayShrink(plain)) {
-      byte[] packed = compress(plain, level);
-      if (packed.length < HEADER_BYTES + plain.length) {
-        return packed;
+  private static final class KeptArray {
+    private byte[] kept = {};
+
+    byte[] withRoom(int bytes) {
+      if (bytes > MOST_KEPT_BYTES) {
+        return new byte[bytes];
       }
+      if (bytes > kept.length) {
+        kept = new byte[Math.min(2 * bytes, MOST_KEPT_BYTES)];
+      }
+      return kept;
     }
-    return ByteBuffer.allocate(HEADER_BYTES + plain.length).putInt(PLAIN).put(plain).array();
   }
 
-  /** Tries pieces from all over a large input, which is left alone if it is encrypted or packed. */
-  private static boolean mayShrink(byte[] plain) {
-    if (plain.length < LEAST_WORTH_SAMPLING || isMostlyText(plain)) {
-      return true;
+  private static final class Packer implements AutoCloseable {
+    /** Keys and names repeat in short runs, and a small table of them stays in the cache. */
+    private final ZstdCompressCtx context = new ZstdCompressCtx().setHashLog(12);
+
+    private final KeptArray input = new KeptArray();
+    private final KeptArray output = new KeptArray();
+
+    static Packer borrow() {
+      return Objects.requireNonNullElseGet(PACKERS.poll(), Packer::new);
     }
-    byte[] sample = new byte[SAMPLE_PIECES * PIECE_BYTES];
-    for (int i = 0; i < SAMPLE_PIECES; i++) {
-      System.arraycopy(
-          plain, i * (plain.length / SAMPLE_PIECES), sample, i * PIECE_BYTES, PIECE_BYTES);
+
+    byte[] pack(byte[] plain, int length, int level, int shortestMatch, int headroom) {
+      if (length >= LEAST_WORTH_PACKING && mayShrink(plain, length)) {
+        context.setLevel(level).setMinMatch(shortestMatch);
+        byte[] frame = output.withRoom((int) Zstd.compressBound(length));
+        int frameBytes = context.compressByteArray(frame, 0, frame.length, plain, 0, length);
+        if (frameBytes < length) {
+          return withHeader(headroom, -length, frame, frameBytes);
+        }
+      }
+      return withHeader(headroom, PLAIN, plain, length);
     }
-    return compress(sample, THOROUGH).length < sample.length - sample.length / 16;
+
+    /** Tries pieces from all over a large input, which is left alone if encrypted or packed. */
+    private boolean mayShrink(byte[] plain, int length) {
+      if (length < LEAST_WORTH_SAMPLING || isMostlyText(plain, length)) {
+        return true;
+      }
+      byte[] sample = new byte[SAMPLE_PIECES * PIECE_BYTES];
+      for (int i = 0; i < SAMPLE_PIECES; i++) {
+        System.arraycopy(plain, i * (length / SAMPLE_PIECES), sample, i * PIECE_BYTES, PIECE_BYTES);
+      }
+      int packedBytes = pack(sample, sample.length, THOROUGH, ENTRY_MATCH, 0).length;
+      return packedBytes < sample.length - sample.length / 16;
+    }
+
+    @Override
+    public void close() {
+      PACKERS.push(this);
+    }
   }
 
   /** A glance that costs a fiftieth of a trial: half of all random bytes have their top bit set. */
-  private static boolean isMostlyText(byte[] plain) {
+  private static boolean isMostlyText(byte[] plain, int length) {
     int high = 0;
     for (int i = 0; i < GLANCED_BYTES; i++) {
-      high += plain[i * (plain.length / GLANCED_BYTES)] >>> 31;
+      high += plain[i * (length / GLANCED_BYTES)] >>> 31;
     }
     return high < GLANCED_BYTES / 3;
   }
 
-  private static byte[] compress(byte[] plain, int level) {
-    int room = (int) Zstd.compressBound(plain.length);
-    var out = ByteBuffer.allocate(HEADER_BYTES + room);
-    ZstdCompressCtx packer = Objects.requireNonNullElseGet(PACKERS.poll(), Compression::newPacker);
-    packer.setLevel(level);
-    int frameBytes =
-        packer.compressByteArray(out.array(), HEADER_BYTES, room, plain, 0, plain.length);
-    PACKERS.push(packer);
-    return Arrays.copyOf(out.putInt(-plain.length).array(), HEADER_BYTES + frameBytes);
+  private static byte[] withHeader(int headroom, int header, byte[] bytes, int length) {
+    var packed = ByteBuffer.allocate(headroom + HEADER_BYTES + length);
+    return packed.position(headroom).putInt(header).put(bytes, 0, length).array();
   }
 
   /** Throws {@link IllegalArgumentException} unless these are at most {@code maxBytes}, packed. */
@@ -143,7 +191,6 @@ public final class Compression {
   private static int fromZstd(ByteBuffer packed, byte[] plain) {
     var unpacker = Objects.requireNonNullElseGet(UNPACKERS.poll(), ZstdDecompressCtx::new);
     try {
-
       return unpacker.decompressByteArray(
           plain,
           0,
@@ -160,10 +207,5 @@ public final class Compression {
     var decompressor = LZ4Factory.safeInstance().safeDecompressor();
     return decompressor.decompress(
         packed.array(), packed.arrayOffset() + packed.position(), packed.remaining(), plain, 0);
-  }
-
-  /** Keys and names repeat in short runs, and a small table of them stays in the cache. */
-  private static ZstdCompressCtx newPacker() {
-    return new ZstdCompressCtx().setMinMatch(5).setHashLog(12);
   }
 }

@@ -28,7 +28,9 @@ class CompressionTest {
   void aShortMessageShrinksAndLeavesTheNextEntryItsThoroughPacking() {
     byte[] before = Compression.pack(TEXT);
 
-    byte[] message = Compression.packMessage(TEXT);
+    byte[] message =
+        Compression.packMessage(
+            TEXT.length, lent -> System.arraycopy(TEXT, 0, lent, 0, TEXT.length), 0);
 
     assertThat(message.length).isLessThan(TEXT.length / 10);
     assertThat(Compression.unpack(message, TEXT.length)).isEqualTo(TEXT);

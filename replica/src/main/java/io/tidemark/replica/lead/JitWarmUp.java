@@ -6,6 +6,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.execute.Preparer;
@@ -54,7 +55,7 @@ public final class JitWarmUp {
 
   /** Any thread: shows a proposal that is being sent to another node. */
   public void observe(Proposal proposal) {
-    if (proposal.count() > 0 && proposal.flat().length <= LARGEST_SAMPLE_BYTES) {
+    if (proposal.count() > 0 && proposal.flat().length() <= LARGEST_SAMPLE_BYTES) {
       sample.add(proposal);
     }
   }
@@ -113,9 +114,10 @@ public final class JitWarmUp {
 
   /** All arrive in one large proposal, and some are then sent again, as clients would. */
   private static void arriveAsBacklog(List<Proposal> proposals, ScratchLeader leader) {
-    var backlog = new ByteWriter(proposals.stream().mapToInt(each -> each.flat().length).sum());
-    proposals.forEach(each -> backlog.put(each.flat(), 0, each.flat().length));
-    leader.takeArrived(backlog.toArray(), proposals.stream().mapToInt(Proposal::count).sum());
+    var backlog = new ByteWriter(proposals.stream().mapToInt(each -> each.flat().length()).sum());
+    proposals.forEach(each -> backlog.put(each.flat()));
+    leader.takeArrived(
+        ByteSlice.of(backlog.toArray()), proposals.stream().mapToInt(Proposal::count).sum());
     leader.takeArrived(proposals.getFirst().flat(), proposals.getFirst().count());
   }
 }

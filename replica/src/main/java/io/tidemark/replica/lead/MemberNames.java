@@ -53,8 +53,7 @@ public final class MemberNames {
   static @Nullable TidemarkException objectionTo(FlatRun run, Membership members) {
     for (int i = 0; run.envelope().role == ADMIN && i < run.keyCount(); i++) {
       FlatKey key = run.key(i);
-      if (key.isWrite()
-          && SettingsCache.covers(key.key().array(), key.key().offset(), key.key().length())) {
+      if (key.isWrite() && SettingsCache.covers(key.array(), key.offset(), key.length())) {
         for (NodeId member : members.members().keySet()) {
           if (keyOf(member.name()).equals(key.toStoredKey())) {
             return notRevocable(member.name());

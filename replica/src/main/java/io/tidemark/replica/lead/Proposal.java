@@ -1,5 +1,6 @@
 package io.tidemark.replica.lead;
 
+import io.tidemark.store.data.ByteSlice;
 import java.util.List;
 
 /**
@@ -20,7 +21,6 @@ import java.util.List;
  *     io.tidemark.store.txn.execute.WriteCodec}. Empty in the leader's own proposals
  * @param slots the leader's own runs. Empty in another node's proposals
  */
-@SuppressWarnings("ArrayRecordComponent") // Shared uncopied, and never compared.
 public record Proposal(
     long term,
     long boot,
@@ -29,7 +29,7 @@ public record Proposal(
     long confirmed,
     boolean urgent,
     int count,
-    byte[] flat,
+    ByteSlice flat,
     List<Slot> slots) {
 
   /**
@@ -39,11 +39,11 @@ public record Proposal(
   public static final long LONGEST_OFFER_NANOS = 30_000_000_000L;
 
   public static Proposal question(long term, long boot, long number, long oldest) {
-    return new Proposal(term, boot, number, oldest, 0, true, 0, new byte[0], List.of());
+    return new Proposal(term, boot, number, oldest, 0, true, 0, new ByteSlice(), List.of());
   }
 
   public static Proposal confirmation(long term, long boot, long oldest, long serial) {
-    return new Proposal(term, boot, 0, oldest, serial, true, 0, new byte[0], List.of());
+    return new Proposal(term, boot, 0, oldest, serial, true, 0, new ByteSlice(), List.of());
   }
 
   @Override

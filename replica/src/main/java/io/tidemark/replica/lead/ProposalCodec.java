@@ -2,6 +2,7 @@ package io.tidemark.replica.lead;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.replica.message.Sequenced;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
@@ -19,6 +20,7 @@ public final class ProposalCodec {
   private ProposalCodec() {}
 
   public static PeerProposal encode(Proposal proposal) {
+    ByteSlice flat = proposal.flat();
     return PeerProposal.newBuilder()
         .setTerm(proposal.term())
         .setBoot(proposal.boot())
@@ -27,7 +29,7 @@ public final class ProposalCodec {
         .setConfirmed(proposal.confirmed())
         .setUrgent(proposal.urgent())
         .setCount(proposal.count())
-        .setWrites(UnsafeByteOperations.unsafeWrap(proposal.flat()))
+        .setWrites(UnsafeByteOperations.unsafeWrap(flat.array(), flat.offset(), flat.length()))
         .build();
   }
 
@@ -40,7 +42,7 @@ public final class ProposalCodec {
         proposal.getConfirmed(),
         proposal.getUrgent(),
         proposal.getCount(),
-        proposal.getWrites().toByteArray(),
+        SharedBytes.of(proposal.getWrites()),
         List.of());
   }
 

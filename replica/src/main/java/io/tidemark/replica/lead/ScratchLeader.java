@@ -11,6 +11,7 @@ import io.tidemark.replica.message.Sequenced;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.ByteReader;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.MemoryEngine;
@@ -71,23 +72,23 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
   }
 
   /** Takes the writes as another node's proposal. */
-  void takeArrived(byte[] flat, int count) {
+  void takeArrived(ByteSlice flat, int count) {
     var sender = new Answering(admit(flat, count));
     sequencer.submitAll(new ProposedWrites<>(flat, count, preparer.wallMillis(), sender), preparer);
   }
 
   /** Takes the runs among the writes as if they were the leader's own, which go another way. */
-  void takeOwn(byte[] flat, int count) {
+  void takeOwn(ByteSlice flat, int count) {
     var sender = new Answering(admit(flat, count));
     List<Prepared<Slot>> runs = new ArrayList<>();
-    var in = new ByteReader(flat);
+    var in = new ByteReader().reset(flat.array(), flat.offset(), flat.length());
     var run = new FlatRun();
     for (int i = 0; i < count; i++) {
       int index = i;
       int length = WriteCodec.skipRun(in);
       if (length == WriteCodec.NOT_A_RUN) {
         var _ = WriteCodec.get(in);
-      } else if (run.tryOpen(flat, in.position() - length, length, preparer.code())
+      } else if (run.tryOpen(flat.array(), in.position() - length, length, preparer.code())
           && run.term() == head.term()
           && run.seqno() <= head.seqno()) {
         runs.add(
@@ -102,7 +103,7 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
 
   /** Runs the requests on one snapshot of the scratch store, and sequences the runs. */
   void run(List<Request> requests) {
-    var sender = new Answering(admit(new byte[0], requests.size()));
+    var sender = new Answering(admit(new ByteSlice(), requests.size()));
     List<Prepared<Slot>> runs = new ArrayList<>();
     try (Snapshot snapshot = store.snapshot()) {
       for (Request request : requests) {
@@ -131,7 +132,7 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
     }
   }
 
-  private Answers admit(byte[] flat, int count) {
+  private Answers admit(ByteSlice flat, int count) {
     var proposal = new Proposal(head.term(), 0, ++proposals, 1, 0, false, count, flat, List.of());
     return requireNonNull(proposer.admit(ProposalCodec.decode(ProposalCodec.encode(proposal))));
   }

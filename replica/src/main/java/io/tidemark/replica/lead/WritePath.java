@@ -256,7 +256,7 @@ public final class WritePath {
                   _ -> new ProposalDeduplicator(from, number, proposal.boot()))
               .admit(proposal);
       if (proposalAnswers != null) {
-        long bytes = proposal.flat().length;
+        long bytes = proposal.flat().length();
         if (bytes == 0) {
           bytes = proposal.slots().stream().mapToLong(own -> requireNonNull(own.run).bytes()).sum();
         }

@@ -13,6 +13,7 @@ import io.tidemark.replica.lead.Slot;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.status.WriteStage;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
@@ -143,7 +144,7 @@ final class InflightProposals {
     }
 
     void dropProposal() {
-      unreceivedBytes -= unreceived == null ? 0 : unreceived.flat().length;
+      unreceivedBytes -= unreceived == null ? 0 : unreceived.flat().length();
       unreceived = null;
     }
 
@@ -272,7 +273,7 @@ final class InflightProposals {
             0,
             openIsUrgent,
             open.size(),
-            flat,
+            ByteSlice.of(flat),
             List.copyOf(openSlots));
     offer.unreceived = proposal;
     unreceivedBytes += flat.length;

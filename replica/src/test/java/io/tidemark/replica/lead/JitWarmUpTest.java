@@ -9,6 +9,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.txn.Mutation;
@@ -101,6 +102,7 @@ class JitWarmUpTest {
             .isNotNull();
       }
     }
-    return new Proposal(HEAD.term(), 1, 1, 1, 0, false, count, flat.toArray(), List.of());
+    return new Proposal(
+        HEAD.term(), 1, 1, 1, 0, false, count, ByteSlice.of(flat.toArray()), List.of());
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.message.Sequenced;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ class ProposalDeduplicatorTest {
   private long lastLargeSerial;
 
   private static Proposal proposal(long number, long oldest) {
-    return new Proposal(1, 7, number, oldest, 0, false, 1, new byte[1], List.of());
+    return new Proposal(1, 7, number, oldest, 0, false, 1, ByteSlice.of(new byte[1]), List.of());
   }
 
   /** Admits a proposal whose calls all end with results of this size. */

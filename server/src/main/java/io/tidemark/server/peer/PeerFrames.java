@@ -1,5 +1,6 @@
 package io.tidemark.server.peer;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class PeerFrames {
   static final int LENGTH_BYTES = Integer.BYTES;
 
+  /** The length and the topic. */
+  static final int HEADER_BYTES = LENGTH_BYTES + 1;
+
   private final Lane lane;
   private final ByteBuffer length = ByteBuffer.allocate(LENGTH_BYTES);
   private @Nullable ByteBuffer partial;
@@ -31,6 +35,12 @@ final class PeerFrames {
   static ByteBuffer allocate(Topic topic, int bodyBytes) {
     topic.lane().requireFits(1 + bodyBytes);
     return allocate(1 + bodyBytes).put((byte) topic.code());
+  }
+
+  /** The same in an array whose body has been written already. */
+  static ByteBuffer begin(Topic topic, byte[] frame) {
+    topic.lane().requireFits(frame.length - LENGTH_BYTES);
+    return ByteBuffer.wrap(frame).putInt(frame.length - LENGTH_BYTES).put((byte) topic.code());
   }
 
   /** The same with no topic: a greeting, or with no bytes, a keep-alive. */
@@ -48,6 +58,7 @@ final class PeerFrames {
   }
 
   /** Writes the message into the rest of the frame, and returns the whole frame. */
+  @CanIgnoreReturnValue
   static byte[] fill(ByteBuffer frame, MessageLite message) {
     try {
       message.writeTo(

@@ -24,11 +24,16 @@ final class Redundancy {
   byte[] frameOf(Topic topic, MessageLite message, int mostPlainBytes) {
     int bytes = message.getSerializedSize();
     if (bytes <= mostPlainBytes) {
-      ByteBuffer frame = numbered(topic, Compression.HEADER_BYTES + bytes);
-      return PeerFrames.fill(frame.putInt(Compression.PLAIN), message);
+      ByteBuffer frame =
+          PeerFrames.allocate(topic, HEADER_BYTES + Compression.HEADER_BYTES + bytes);
+      return PeerFrames.fill(number(frame).putInt(Compression.PLAIN), message);
     }
-    byte[] packed = Compression.packMessage(message.toByteArray());
-    return PeerFrames.bytesOf(numbered(topic, packed.length).put(packed));
+    byte[] frame =
+        Compression.packMessage(
+            bytes,
+            plain -> PeerFrames.fill(ByteBuffer.wrap(plain), message),
+            PeerFrames.HEADER_BYTES + HEADER_BYTES);
+    return PeerFrames.bytesOf(number(PeerFrames.begin(topic, frame)));
   }
 
   boolean isTwiceWanted() {
@@ -49,8 +54,8 @@ final class Redundancy {
     return arrivals.add(number, System.nanoTime());
   }
 
-  private ByteBuffer numbered(Topic topic, int packedBytes) {
-    return PeerFrames.allocate(topic, HEADER_BYTES + packedBytes)
+  private ByteBuffer number(ByteBuffer frame) {
+    return frame
         .putLong(lastNumber.incrementAndGet())
         .put((byte) (arrivals.isLossy(System.nanoTime()) ? 1 : 0));
   }

@@ -147,20 +147,18 @@ public final class Appends {
 
     /** Adds a row whose value lies in the payload. */
     public void add(ByteSlice key, int valueAt, int valueLength) {
-      if (count * NUMBERS == places.length) {
-        places = Arrays.copyOf(places, 2 * places.length);
-      }
-      int row = count++;
+      int row = nextRow();
       // A batch need not have a transaction's rows in their order.
       for (; row > 0 && follows(row - 1, key); row--) {
         System.arraycopy(places, (row - 1) * NUMBERS, places, row * NUMBERS, NUMBERS);
       }
-      places[row * NUMBERS + KEY_AT] = keys.size();
-      places[row * NUMBERS + KEY_LENGTH] = key.length();
-      places[row * NUMBERS + VALUE_AT] = valueAt;
-      places[row * NUMBERS + VALUE_LENGTH] = valueLength;
-      keys.put(key);
-      payloadBytes += valueAt < 0 ? 0 : valueLength;
+      set(row, key, valueAt, valueLength);
+    }
+
+    /** The same for a row that follows all others, and whose key gets its stamp here. */
+    public void add(ByteSlice unstamped, long seqno, int number, int valueAt, int valueLength) {
+      set(nextRow(), unstamped, valueAt, valueLength);
+      Stamp.put(keys.array(), keys.size() - Stamp.BYTES, seqno, number);
     }
 
     /** Adds a row whose value the payload has in another form. */
@@ -193,6 +191,22 @@ public final class Appends {
         }
       }
       return new Appends(term, NO_PAYLOAD, all, own, count);
+    }
+
+    private int nextRow() {
+      if (count * NUMBERS == places.length) {
+        places = Arrays.copyOf(places, 2 * places.length);
+      }
+      return count++;
+    }
+
+    private void set(int row, ByteSlice key, int valueAt, int valueLength) {
+      places[row * NUMBERS + KEY_AT] = keys.size();
+      places[row * NUMBERS + KEY_LENGTH] = key.length();
+      places[row * NUMBERS + VALUE_AT] = valueAt;
+      places[row * NUMBERS + VALUE_LENGTH] = valueLength;
+      keys.put(key);
+      payloadBytes += valueAt < 0 ? 0 : valueLength;
     }
 
     private boolean follows(int row, ByteSlice key) {

@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
  * Points at bytes where they lie, so that they need no array of their own. It is reused: {@link
  * #set} points it elsewhere. An <em>absent</em> slice stands for a null value.
  */
-public sealed class ByteSlice permits VersionSlice {
-  private static final int ABSENT = -1;
+public class ByteSlice {
   private static final byte[] NOTHING = new byte[0];
 
   private byte[] array = NOTHING;
   private int offset;
-  private int length = ABSENT;
+  private int length;
+  private boolean isAbsent = true;
 
   /** A new slice of the whole array, absent if that is null. */
   public static ByteSlice of(byte @Nullable [] bytes) {
@@ -28,12 +28,14 @@ public sealed class ByteSlice permits VersionSlice {
     array = newArray;
     offset = newOffset;
     length = newLength;
+    isAbsent = false;
     return this;
   }
 
   @CanIgnoreReturnValue
   public final ByteSlice set(ByteSlice other) {
-    return set(other.array, other.offset, other.length);
+    set(other.array, other.offset, other.length).isAbsent = other.isAbsent;
+    return this;
   }
 
   /** Points at what has been written so far, until the writer is next used. */
@@ -44,11 +46,11 @@ public sealed class ByteSlice permits VersionSlice {
 
   /** Also lets go of the array. */
   public final void setAbsent() {
-    set(NOTHING, 0, ABSENT);
+    set(NOTHING, 0, 0).isAbsent = true;
   }
 
   public final boolean isAbsent() {
-    return length == ABSENT;
+    return isAbsent;
   }
 
   public final byte[] array() {
@@ -61,11 +63,11 @@ public sealed class ByteSlice permits VersionSlice {
 
   /** Zero if it is absent. */
   public final int length() {
-    return Math.max(0, length);
+    return length;
   }
 
   public final int end() {
-    return offset + length();
+    return offset + length;
   }
 
   public final byte firstByte() {
@@ -81,6 +83,7 @@ public sealed class ByteSlice permits VersionSlice {
   @SuppressWarnings("ReferenceEquality") // The same bytes need not be fetched to be compared.
   public final boolean matches(ByteSlice other) {
     return length == other.length
+        && isAbsent == other.isAbsent
         && ((array == other.array && offset == other.offset)
             || Arrays.equals(array, offset, end(), other.array, other.offset, other.end()));
   }

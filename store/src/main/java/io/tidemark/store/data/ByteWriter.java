@@ -11,8 +11,10 @@ import java.util.Arrays;
 public final class ByteWriter {
   public static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  public static final VarHandle INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
-  private static final int LONGEST_NUMBER = 10;
+  public static final int LONGEST_NUMBER = 10;
 
   private byte[] array;
   private int size;
@@ -29,17 +31,29 @@ public final class ByteWriter {
 
   /** Seven bits to a byte, least significant first. */
   public ByteWriter putNumber(long value) {
-    reserve(LONGEST_NUMBER);
-    byte[] bytes = array;
-    int at = size;
+    size = putNumber(value, withRoom(LONGEST_NUMBER), size);
+    return this;
+  }
+
+  /** The same into an array that has room. Returns where the number ends. */
+  public static int putNumber(long value, byte[] bytes, int from) {
+    int at = from;
     long rest = value;
     while ((rest & ~0x7FL) != 0) {
       bytes[at++] = (byte) (rest | 0x80);
       rest >>>= 7;
     }
     bytes[at] = (byte) rest;
-    size = at + 1;
-    return this;
+    return at + 1;
+  }
+
+  /**
+   * The backing array, with room for so many more bytes. The caller writes those from {@link #size}
+   * on, and gives their end to {@link #truncate}.
+   */
+  public byte[] withRoom(int bytes) {
+    reserve(bytes);
+    return array;
   }
 
   /** A number that is as likely to be negative, and is short if it is near zero. */
@@ -52,6 +66,14 @@ public final class ByteWriter {
     reserve(Long.BYTES);
     LONG.set(array, size, value);
     size += Long.BYTES;
+    return this;
+  }
+
+  /** Four bytes, most significant first. */
+  public ByteWriter putInt(int value) {
+    reserve(Integer.BYTES);
+    INT.set(array, size, value);
+    size += Integer.BYTES;
     return this;
   }
 
@@ -88,10 +110,15 @@ public final class ByteWriter {
   }
 
   /** The length and the bytes of a valid name, which is ASCII. */
-  @SuppressWarnings("deprecation") // It keeps each character's low byte, with no copy between.
   public ByteWriter putName(String name) {
+    return putNumber(name.length()).putAscii(name);
+  }
+
+  /** The same without the length. */
+  @SuppressWarnings("deprecation") // It keeps each character's low byte, with no copy between.
+  public ByteWriter putAscii(String name) {
     int length = name.length();
-    putNumber(length).reserve(length);
+    reserve(length);
     name.getBytes(0, length, array, size);
     size += length;
     return this;
@@ -136,24 +163,32 @@ public final class ByteWriter {
   /** As {@link #putNumber}, with no branch on the length, where a processor cannot guess that. */
   @CanIgnoreReturnValue
   public ByteWriter putErraticNumber(long value) {
+    size = putErraticNumber(value, withRoom(LONGEST_NUMBER), size);
+    return this;
+  }
+
+  /** The same into an array that has room. Returns where the number ends. */
+  public static int putErraticNumber(long value, byte[] bytes, int at) {
     if (value >>> (7 * Long.BYTES) != 0) {
-      return putNumber(value);
+      return putNumber(value, bytes, at);
     }
-    reserve(Long.BYTES);
     int length = numberBytes(value);
     // Opens gaps between the groups of 28 bits, then between those of 14, and of 7.
     long bits = (value & 0x0FFFFFFFL) | (value & 0x00FFFFFF_F0000000L) << 4;
     bits = (bits & 0x00003FFF_00003FFFL) | (bits & 0x0FFFC000_0FFFC000L) << 2;
     bits = (bits & 0x007F007F_007F007FL) | (bits & 0x3F803F80_3F803F80L) << 1;
     long more = 0x00808080_80808080L >>> (Long.SIZE - Byte.SIZE * length);
-    LONG.set(array, size, Long.reverseBytes(bits | more));
-    size += length;
-    return this;
+    LONG.set(bytes, at, Long.reverseBytes(bits | more));
+    return at + length;
   }
 
   private void reserve(int bytes) {
     if (bytes > array.length - size) {
-      array = Arrays.copyOf(array, Math.max(size + bytes, size + size / 2));
+      grow(bytes);
     }
+  }
+
+  private void grow(int bytes) {
+    array = Arrays.copyOf(array, Math.max(size + bytes, size + size / 2));
   }
 }

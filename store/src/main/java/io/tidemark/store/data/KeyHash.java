@@ -6,15 +6,18 @@ import java.nio.ByteOrder;
 import java.security.SecureRandom;
 
 /**
- * Hashes keys for tables in memory, eight bytes at a time and without allocating. The seed differs
- * in each process so that a member cannot choose colliding keys; never store or send a hash, and
- * never let an answer depend on one.
+ * Hashes keys for tables in memory, sixteen bytes at a time and without allocating. The seed
+ * differs in each process so that a member cannot choose colliding keys; never store or send a
+ * hash, and never let an answer depend on one.
  */
 public final class KeyHash {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long SEED = new SecureRandom().nextLong();
+  private static final long OTHER_SEED = new SecureRandom().nextLong();
   private static final long ODD = 0x9E3779B97F4A7C15L;
+  private static final long OTHER_ODD = 0xD6E8FEB86659FD93L;
+  private static final int PAIR_BYTES = 2 * Long.BYTES;
 
   private KeyHash() {}
 
@@ -28,33 +31,60 @@ public final class KeyHash {
   }
 
   public static long of(byte[] array, int offset, int length) {
-    return of(SEED, array, offset, length);
+    return of(SEED, OTHER_SEED, array, offset, length);
   }
 
   /** The same in every process, for a table in which chosen collisions do no harm. */
   public static long unseeded(byte[] array, int offset, int length) {
-    return of(0, array, offset, length);
+    return of(ODD, OTHER_ODD, array, offset, length);
   }
 
-  private static long of(long seed, byte[] array, int offset, int length) {
-    long hash = seed + length;
-    int end = offset + length;
-    int at = offset;
-    for (; at + Long.BYTES < end; at += Long.BYTES) {
-      hash = mix(hash ^ (long) WORD.get(array, at));
+  /** That of a key of 16 to 32 bytes, given its first two words and its last two. */
+  public static long of(long first, long second, long secondLast, long last, int length) {
+    return mix(
+        fold(fold(SEED ^ first, OTHER_SEED ^ second) ^ secondLast, OTHER_SEED ^ last) + length);
+  }
+
+  public static long unseeded(long first, long second, long secondLast, long last, int length) {
+    return mix(fold(fold(ODD ^ first, OTHER_ODD ^ second) ^ secondLast, OTHER_ODD ^ last) + length);
+  }
+
+  /** Keys of 16 to 32 bytes, which are most, all take the same branches. */
+  private static long of(long seed, long otherSeed, byte[] array, int offset, int length) {
+    if (length < PAIR_BYTES) {
+      return ofShort(seed, otherSeed, array, offset, length);
     }
-    long tail = 0;
-    if (length >= Long.BYTES) {
-      tail = (long) WORD.get(array, end - Long.BYTES);
-    } else {
-      for (; at < end; at++) {
-        tail = tail << 8 | (array[at] & 0xFF);
-      }
+    long hash = withPair(seed, otherSeed, array, offset);
+    if (length > 2 * PAIR_BYTES) {
+      hash = withMiddle(hash, otherSeed, array, offset, length);
     }
-    return mix(mix(hash ^ tail));
+    return mix(withPair(hash, otherSeed, array, offset + length - PAIR_BYTES) + length);
+  }
+
+  private static long ofShort(long seed, long otherSeed, byte[] array, int offset, int length) {
+    long head = length == 0 ? 0 : Words.head(array, offset, length);
+    long tail = length > Long.BYTES ? (long) WORD.get(array, offset + length - Long.BYTES) : 0;
+    return mix(fold(seed ^ head, otherSeed ^ tail) + length);
+  }
+
+  private static long withMiddle(long start, long otherSeed, byte[] array, int offset, int length) {
+    long hash = start;
+    for (int at = PAIR_BYTES; at < length - PAIR_BYTES; at += PAIR_BYTES) {
+      hash = withPair(hash, otherSeed, array, offset + at);
+    }
+    return hash;
+  }
+
+  private static long withPair(long hash, long otherSeed, byte[] array, int at) {
+    return fold(
+        hash ^ (long) WORD.get(array, at), otherSeed ^ (long) WORD.get(array, at + Long.BYTES));
+  }
+
+  private static long fold(long one, long other) {
+    return one * other ^ Math.unsignedMultiplyHigh(one, other);
   }
 
   private static long mix(long word) {
-    return word * ODD ^ Math.unsignedMultiplyHigh(word, ODD);
+    return fold(word, ODD);
   }
 }

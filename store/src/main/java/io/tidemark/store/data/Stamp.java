@@ -26,11 +26,11 @@ public final class Stamp {
 
   /** Whether this stored key is that of an appended row which still waits for its ID. */
   public static boolean isUnsequenced(byte[] key) {
-    return key[0] == Family.RECORD.code() && seqno(key, key.length) == UNSEQUENCED;
+    return isUnsequenced(key, 0, key.length);
   }
 
-  public static boolean isUnsequenced(ByteSlice key) {
-    return key.firstByte() == Family.RECORD.code() && seqno(key.array(), key.end()) == UNSEQUENCED;
+  public static boolean isUnsequenced(byte[] array, int offset, int length) {
+    return array[offset] == Family.RECORD.code() && seqno(array, offset + length) == UNSEQUENCED;
   }
 
   /** A copy of a key with another stamp. */

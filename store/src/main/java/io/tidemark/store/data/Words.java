@@ -9,8 +9,10 @@ import java.util.Arrays;
 
 /** Reads short stretches of bytes eight at a time, where a loop or a call would cost more. */
 public final class Words {
-  private static final VarHandle WORD =
+  /** Eight bytes, the first least significant. */
+  public static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private static final ValueLayout.OfLong NATIVE_WORD =
       ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
   private static final long EACH_BYTE = 0x01010101_01010101L;

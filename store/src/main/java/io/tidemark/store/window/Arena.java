@@ -2,6 +2,7 @@ package io.tidemark.store.window;
 
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.Words;
@@ -55,9 +56,10 @@ final class Arena {
   private byte[] chunk = new byte[0];
   private int chunkNumber;
   private long allocatedBytes;
+  private boolean isFull;
 
   boolean isFull() {
-    return chunkNumber == MAX_CHUNKS || allocatedBytes >= MAX_BYTES;
+    return isFull;
   }
 
   long allocatedBytes() {
@@ -66,30 +68,44 @@ final class Arena {
 
   /** Appends a version, a deletion if {@code value} is absent, and returns its address. */
   int append(long term, long seqno, ByteSlice key, ByteSlice value) {
-    int keyLength = key.length();
-    int size = KEY + keyLength + value.length();
-    if (size > chunk.length - padded[USED]) {
-      chunk =
-          new byte[Math.max(size, Math.clamp(4 * allocatedBytes, FIRST_CHUNK_BYTES, CHUNK_BYTES))];
-      chunks[++chunkNumber] = chunk;
-      allocatedBytes += chunk.length;
-      padded[USED] = 0;
-    }
-    int at = padded[USED];
-    LONG.set(chunk, at + SEQNO, seqno);
-    LONG.set(chunk, at + TERM, term);
+    int address = begin(term, seqno, key, value.isAbsent() ? DELETED : value.length());
+    int valueAt = offsetOf(address) + KEY + key.length();
+    Words.append(value.array(), value.offset(), chunk, valueAt, value.length());
+    return address;
+  }
 
-    INT.set(chunk, at + PREVIOUS, NONE); // The last copy may have left bytes here.
-    INT.set(chunk, at + VALUE_LENGTH, value.isAbsent() ? DELETED : value.length());
-    INT.set(chunk, at + KEY_LENGTH, keyLength);
-    Words.append(key.array(), key.offset(), chunk, at + KEY, keyLength);
-    if (value.length() == Long.BYTES) {
-      LONG.set(chunk, at + KEY + keyLength, (long) LONG.get(value.array(), value.offset()));
-    } else {
-      Words.append(value.array(), value.offset(), chunk, at + KEY + keyLength, value.length());
+  /** The same for a counter. */
+  int append(long term, long seqno, ByteSlice key, long number) {
+    int address = begin(term, seqno, key, Long.BYTES);
+    ByteWriter.LONG.set(chunk, offsetOf(address) + KEY + key.length(), number);
+    return address;
+  }
+
+  private int begin(long term, long seqno, ByteSlice key, int valueLength) {
+    int keyLength = key.length();
+    int size = KEY + keyLength + Math.max(0, valueLength);
+    int at = padded[USED];
+    if (size > chunk.length - at) {
+      addChunk(size);
+      at = 0;
     }
-    padded[USED] += size;
+    padded[USED] = at + size;
+    byte[] bytes = chunk;
+    LONG.set(bytes, at + SEQNO, seqno);
+    LONG.set(bytes, at + TERM, term);
+    INT.set(bytes, at + PREVIOUS, NONE); // The last copy may have left bytes here.
+    INT.set(bytes, at + VALUE_LENGTH, valueLength);
+    INT.set(bytes, at + KEY_LENGTH, keyLength);
+    Words.append(key.array(), key.offset(), bytes, at + KEY, keyLength);
     return chunkNumber << OFFSET_BITS | at;
+  }
+
+  private void addChunk(int leastBytes) {
+    int usual = Math.clamp(4 * allocatedBytes, FIRST_CHUNK_BYTES, CHUNK_BYTES);
+    chunk = new byte[Math.max(leastBytes, usual)];
+    chunks[++chunkNumber] = chunk;
+    allocatedBytes += chunk.length;
+    isFull = chunkNumber == MAX_CHUNKS || allocatedBytes >= MAX_BYTES;
   }
 
   long seqno(int address) {

@@ -7,6 +7,7 @@ import io.tidemark.store.data.Space;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
+import io.tidemark.store.window.counter.PlacedKey;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
@@ -40,6 +41,7 @@ final class Generation {
   private static final int MAX_EMPTY_SPACES = 256;
 
   private static final int WRITES_PER_MARK = 64;
+  private static final int UNLINKED_WORDS = 64;
 
   /** Fewer drained keys than this are quicker to pass over than the others are to sort again. */
   private static final int LEAST_DRAINED_KEYS = 32;
@@ -72,15 +74,37 @@ final class Generation {
   /** The last sequence number among each 64 writes. Only the writer uses it. */
   private final long[] marks;
 
+  private final Unlinked unlinked = new Unlinked();
+
+  /** How many writes are linked. */
   private final AtomicInteger size = new AtomicInteger();
+
   private final Map<Space, SortedTable> sorted = new ConcurrentHashMap<>();
+
+  /**
+   * The writes since the last {@link #link}. Linking many at once overlaps their waits for memory,
+   * which are most of what a write costs. Only the writer uses it.
+   */
+  private static final class Unlinked {
+    final int[] hashes = new int[WRITES_PER_MARK];
+
+    /** A bit for each of the hashes. */
+    final long[] bits = new long[UNLINKED_WORDS];
+
+    /** How many writes there are with the linked ones, and how many there may be. */
+    int count;
+
+    int room;
+    int sink;
+  }
 
   Generation(long firstSeqno, int capacity) {
     this.firstSeqno = firstSeqno;
     this.slots = new long[Integer.highestOneBit(capacity * 2 - 1) * 2];
     this.filter = new long[Math.max(1, slots.length / 16)];
     this.writes = new int[capacity];
-    this.marks = new long[Math.ceilDiv(capacity, WRITES_PER_MARK)];
+    this.marks = new long[capacity / WRITES_PER_MARK];
+    unlinked.room = capacity;
   }
 
   long firstSeqno() {
@@ -93,9 +117,7 @@ final class Generation {
   }
 
   boolean isFull() {
-    return size.getPlain() == writes.length
-        || arena.isFull()
-        || appended.heldBytes() >= (long) writes.length * HELD_BYTES_PER_WRITE;
+    return unlinked.count >= unlinked.room || arena.isFull();
   }
 
   long allocatedBytes() {
@@ -113,16 +135,70 @@ final class Generation {
   void list(Appends rows, long lastSeqno) {
     appended.add(rows);
     listedSeqno = lastSeqno;
+    if (appended.heldBytes() >= (long) writes.length * HELD_BYTES_PER_WRITE) {
+      unlinked.room = 0;
+    }
   }
 
-  /** Copies a write, and returns its address. No look-up finds it until it is linked. */
-  int append(long term, long seqno, ByteSlice key, ByteSlice value) {
-    int address = arena.append(term, seqno, key, value);
-    int count = size.getPlain();
+  /** Copies a write. Nobody finds it until it is linked. */
+  void append(long term, long seqno, PlacedKey key, ByteSlice value) {
+    count(seqno, key.hash(), arena.append(term, seqno, key, value));
+  }
+
+  /** The same for a counter. */
+  void append(long term, long seqno, PlacedKey key, long number) {
+    count(seqno, key.hash(), arena.append(term, seqno, key, number));
+  }
+
+  private void count(long seqno, int hash, int address) {
+    Unlinked own = unlinked;
+    int count = own.count++;
+    int inMark = count & (WRITES_PER_MARK - 1);
     writes[count] = address;
-    marks[count / WRITES_PER_MARK] = seqno;
-    size.setRelease(count + 1);
-    return address;
+    own.hashes[inMark] = hash;
+    own.bits[hash >>> 26] |= 1L << hash;
+    if (inMark == WRITES_PER_MARK - 1) {
+      marks[count / WRITES_PER_MARK] = seqno;
+      link();
+    }
+  }
+
+  /** Links the writes so far, unless none of them can have this hash. */
+  void linkFor(int hash) {
+    if ((unlinked.bits[hash >>> 26] & 1L << hash) != 0) {
+      link();
+    }
+  }
+
+  /** Makes each write so far its key's newest version, in their order. */
+  void link() {
+    int from = size.getPlain();
+    int count = unlinked.count - from;
+    int first = from & (WRITES_PER_MARK - 1);
+    int[] hashes = unlinked.hashes;
+    long[] bits = unlinked.bits;
+    long[] table = slots;
+    long[] words = filter;
+    int[] addresses = writes;
+    unlinked.sink += prefetchSlots(hashes, first, first + count);
+    for (int i = 0; i < count; i++) {
+      int hash = hashes[first + i];
+      int address = addresses[from + i];
+      int index = hash & (table.length - 1);
+      long slot = table[index];
+      while (slot != 0 && (int) (slot >>> 32) != hash) {
+        index = (index + 1) & (table.length - 1);
+        slot = table[index];
+      }
+      if (slot == 0) {
+        words[hash & (words.length - 1)] |= filterBits(hash);
+      } else {
+        arena.setPrevious(address, (int) slot);
+      }
+      SLOT.setRelease(table, index, (long) hash << 32 | address);
+      bits[hash >>> 26] = 0;
+    }
+    size.setRelease(from + count);
   }
 
   /** No write at or below this address is above the sequence number. For the writer only. */
@@ -138,24 +214,6 @@ final class Generation {
       }
     }
     return low == 0 ? Arena.NONE : writes[low * WRITES_PER_MARK - 1];
-  }
-
-  /** Makes a write its key's newest version. The key's earlier writes must be linked by now. */
-  void link(int hash, int address) {
-    int index = slotOf(hash);
-    arena.setPrevious(address, (int) slots[index]);
-    filter[hash & (filter.length - 1)] |= filterBits(hash);
-    SLOT.setRelease(slots, index, (long) hash << 32 | address);
-  }
-
-  /** The slot that has this hash, or else the free one that it would get. For the writer only. */
-  private int slotOf(int hash) {
-    int mask = slots.length - 1;
-    int index = hash & mask;
-    while (slots[index] != 0 && (int) (slots[index] >>> 32) != hash) {
-      index = (index + 1) & mask;
-    }
-    return index;
   }
 
   /** The key's newest version above {@code after} and at most {@code upTo}, if it has one here. */
@@ -252,9 +310,9 @@ final class Generation {
   }
 
   /** See {@link Window#prefetch}. */
-  int prefetchSlots(int[] hashes, int count) {
+  int prefetchSlots(int[] hashes, int from, int to) {
     long sum = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = from; i < to; i++) {
       sum += slots[hashes[i] & (slots.length - 1)] + filter[hashes[i] & (filter.length - 1)];
     }
     return (int) sum;

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class SettingsCache {
   private static final byte[] REVOKED = Space.of(Table.REVOKED).start();
   private static final byte[] DECLARED = withoutEnd(Space.of(Table.settings("")).start());
+  private static final byte FAMILY = DECLARED[0];
 
   /** Callers choose which keys are asked for, so the cache starts afresh once it has this many. */
   private static final int CACHED_KEYS = 4096;
@@ -50,7 +51,7 @@ public final class SettingsCache {
 
   /** Whether the bytes at this place are the stored key of a setting. */
   public static boolean covers(byte[] key, int offset, int length) {
-    return key[offset] == DECLARED[0]
+    return key[offset] == FAMILY
         && (startsWith(key, offset, length, DECLARED) || startsWith(key, offset, length, REVOKED));
   }
 

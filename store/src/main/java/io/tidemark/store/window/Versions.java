@@ -191,7 +191,7 @@ final class Versions {
     }
     int sum = 0;
     for (int i = 0; i < needed; i++) {
-      sum += slices[i].generation.prefetchSlots(hashes, count);
+      sum += slices[i].generation.prefetchSlots(hashes, 0, count);
     }
     for (int i = 0; i < needed; i++) {
       Generation generation = slices[i].generation;

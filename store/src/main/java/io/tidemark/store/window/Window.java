@@ -4,6 +4,7 @@ import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.CounterVersion;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.VersionSlice;
@@ -13,6 +14,7 @@ import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.window.counter.CounterPlace;
 import io.tidemark.store.window.counter.CounterSlots;
 import io.tidemark.store.window.counter.CounterTags;
+import io.tidemark.store.window.counter.PlacedKey;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -30,8 +32,6 @@ public final class Window {
   /** No run is this old when it gets its ID, so an earlier time means that clocks were set back. */
   private static final long SET_BACK_MILLIS = 60_000;
 
-  private static final int MOST_STAGED = 64;
-
   /** Is shown writes, for as long as it returns true. */
   @FunctionalInterface
   public interface Visitor {
@@ -41,18 +41,10 @@ public final class Window {
   private final int generationWrites;
   private final BatchReader reader = new BatchReader();
   private final Appends.Builder readAppends = new Appends.Builder();
-  private final ByteSlice readKey = new ByteSlice();
+  private final PlacedKey readKey = new PlacedKey();
   private final ByteSlice readValue = new ByteSlice();
   private final CounterTags tags;
   private final CounterSlots counters;
-
-  // The writes that are staged: appended to the growing generation, and not yet linked.
-  private final int[] stagedHashes = new int[MOST_STAGED];
-  private final int[] stagedAddresses = new int[MOST_STAGED];
-  private int staged;
-
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
-  private int prefetchSink;
 
   // The last answer of addressThrough. The runs of one proposal all ask for the same.
   private long askedSeqno = -1;
@@ -107,23 +99,23 @@ public final class Window {
       if (reader.listsIn(readAppends)) {
         continue;
       }
-      readKey.set(reader.keyArray(), 0, reader.keyLength());
+      readKey.point(reader.keyArray(), 0, reader.keyLength());
       if (reader.isDelete()) {
         readValue.setAbsent();
       } else {
         readValue.set(reader.valueArray(), reader.valueOffset(), reader.valueLength());
       }
       noteSetting(reader.seqno(), readKey);
-      long place = readValue.length() == Long.BYTES ? CounterPlace.of(readKey) : CounterPlace.NONE;
-      if (tags.opens(place, batch.term())) {
-        tags.note(place, batch.term());
-      }
       Generation generation = growingFor(reader.seqno());
-      stage(
-          StoredKey.hash(readKey),
-          generation.append(batch.term(), reader.seqno(), readKey, readValue));
+      if (readValue.length() != Long.BYTES) {
+        generation.append(batch.term(), reader.seqno(), readKey, readValue);
+        continue;
+      }
+      generation.append(batch.term(), reader.seqno(), readKey, readValue.asLong());
+      if (readKey.place() != CounterPlace.NONE && tags.opens(readKey.place(), batch.term())) {
+        tags.note(readKey.place(), batch.term());
+      }
     }
-    linkStaged();
     batch.appended().setRelease(readAppends.build(batch.term(), batch.payload()));
     if (reader.latestMillis() != 0) {
       noteTime(reader.latestMillis());
@@ -168,30 +160,38 @@ public final class Window {
 
   /** Takes one write of the open batch, other than an append; a null value deletes. */
   public void write(long term, long seqno, StoredKey key, byte @Nullable [] value) {
-    write(term, seqno, ByteSlice.of(key.bytes()), key.hashCode(), ByteSlice.of(value));
+    write(term, seqno, PlacedKey.of(key.bytes()), ByteSlice.of(value));
   }
 
-  /** The same from bytes where they lie, given the key's {@link StoredKey#hash}. */
-  public void write(long term, long seqno, ByteSlice key, int hash, ByteSlice value) {
-    write(term, seqno, key, hash, CounterPlace.of(key), value);
-  }
-
-  /** The same, also given the key's {@link CounterPlace}. */
-  public void write(long term, long seqno, ByteSlice key, int hash, long place, ByteSlice value) {
-    if (place != CounterPlace.NONE) {
-      boolean isOpen = value.length() == Long.BYTES && tags.opens(place, term);
-      if (counters.write(term, seqno, key, place, value, isOpen)) {
-        tags.note(place, term);
-      }
+  /** The same from bytes where they lie. */
+  public void write(long term, long seqno, PlacedKey key, ByteSlice value) {
+    if (value.length() == Long.BYTES) {
+      writeCounter(term, seqno, key, value.asLong());
+      return;
+    }
+    counters.enter(term);
+    if (key.place() != CounterPlace.NONE) {
+      counters.forget(key);
     }
     noteSetting(seqno, key);
-    Generation generation = growingFor(seqno);
-    generation.link(hash, generation.append(term, seqno, key, value));
+    growingFor(seqno).append(term, seqno, key, value);
+  }
+
+  /** The same for a value of eight bytes. */
+  public void writeCounter(long term, long seqno, PlacedKey key, long number) {
+    long place = key.place();
+    counters.enter(term);
+    if (place != CounterPlace.NONE && counters.write(seqno, key, number, tags.opens(place, term))) {
+      tags.note(place, term);
+    }
+    noteSetting(seqno, key);
+    growingFor(seqno).append(term, seqno, key, number);
   }
 
   /** Moves the head to the end of a batch whose writes have all been appended. */
   public void advance(TxBatch batch) {
     requireNext(batch);
+    link();
     openAppends = null;
     Appends appended = AppendFinder.rowsOf(batch);
     if (appended.count() > 0) {
@@ -220,28 +220,21 @@ public final class Window {
    * @return false if there is no such write. Then {@code into} is as it was
    */
   public boolean findAbove(ByteSlice key, int hash, long after, VersionSlice into) {
+    if (growing != null) {
+      growing.linkFor(hash);
+    }
     return versions.findAbove(key, hash, after, addressThrough(after), into)
         || (key.firstByte() == Family.RECORD.code() && findAppended(key, after, into));
   }
 
-  /**
-   * Points {@code into} at a counter's newest write, however old, if it is among the few that were
-   * kept of those written here.
-   *
-   * @param room eight bytes of the caller's, which get the value
-   */
-  public boolean findCounter(ByteSlice key, long place, byte[] room, VersionSlice into) {
-    return counters.find(key, place, room, into);
+  /** Copies a counter's newest write, however old, if it is among the few that were kept. */
+  public boolean findCounter(PlacedKey key, CounterVersion into) {
+    return key.place() != CounterPlace.NONE && counters.find(key, into);
   }
 
   /** As {@link #prefetch}, for the slots of counters. */
   public int prefetchCounters(long[] places, int count) {
     return counters.prefetch(places, count);
-  }
-
-  /** As {@link #prefetch}, for keys that will be written and not looked up. */
-  public int prefetchForWrites(int[] hashes, int count) {
-    return growing == null ? 0 : growing.prefetchSlots(hashes, count);
   }
 
   /**
@@ -251,12 +244,12 @@ public final class Window {
    * @return a meaningless number, to be kept so that the compiler keeps the loads
    */
   public int prefetch(int[] hashes, int count, long after) {
-
     return versions.prefetch(hashes, count, after, addressThrough(after));
   }
 
   /** Some key in the spans that was written above {@code after}, the open batch included. */
   public byte @Nullable [] anyWritten(Spans spans, long after) {
+    link();
     return versions.anyWritten(openAppends(), spans, after, Long.MAX_VALUE);
   }
 
@@ -267,6 +260,7 @@ public final class Window {
 
   /** Shows the visitor every such write, newest first. */
   public void forEachWritten(Spans spans, long after, Visitor visitor) {
+    link();
     versions.forEachWritten(openAppends(), spans, after, Long.MAX_VALUE, visitor);
   }
 
@@ -281,6 +275,7 @@ public final class Window {
    */
   public void rollbackTo(TxId position) {
     requireUncommitted(position);
+    link();
     openAppends = null;
     counters.clear();
     // Also if the undone wrote nothing, or their views would show what comes in their place.
@@ -380,27 +375,10 @@ public final class Window {
     return askedAddress;
   }
 
-  /**
-   * Links a write at the next {@link #linkStaged}, or sooner. Linking many at once overlaps their
-   * waits for memory, which are most of what a write costs.
-   */
-  private void stage(int hash, int address) {
-    stagedHashes[staged] = hash;
-    stagedAddresses[staged++] = address;
-    if (staged == MOST_STAGED) {
-      linkStaged();
+  private void link() {
+    if (growing != null) {
+      growing.link();
     }
-  }
-
-  private void linkStaged() {
-    Generation generation = growing;
-    if (generation != null) {
-      prefetchSink += generation.prefetchSlots(stagedHashes, staged);
-      for (int i = 0; i < staged; i++) {
-        generation.link(stagedHashes[i], stagedAddresses[i]);
-      }
-    }
-    staged = 0;
   }
 
   private void setVersions(Versions next) {
@@ -411,12 +389,17 @@ public final class Window {
   private Generation growingFor(long seqno) {
     Generation generation = growing;
     if (generation == null || generation.isFull()) {
-      linkStaged();
-      generation = new Generation(seqno, generationWrites);
-      growing = generation;
-      setVersions(versions.with(generation));
+      generation = addGeneration(seqno);
     }
     writtenSeqno = seqno;
+    return generation;
+  }
+
+  private Generation addGeneration(long firstSeqno) {
+    link();
+    var generation = new Generation(firstSeqno, generationWrites);
+    growing = generation;
+    setVersions(versions.with(generation));
     return generation;
   }
 

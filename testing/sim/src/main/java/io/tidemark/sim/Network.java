@@ -187,7 +187,7 @@ final class Network {
     Link link = link(from, to);
     link.proposalsFreeAt =
         Math.max(link.proposalsFreeAt, world.now())
-            + link.nanosPerProposedByte * sent.flat().length;
+            + link.nanosPerProposedByte * sent.flat().length();
     carry(
         link,
         link.proposalsFreeAt - world.now(),

@@ -2,9 +2,11 @@ package io.tidemark.store.data.batch;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Check;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.CounterVersion;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Stamp;
@@ -12,6 +14,7 @@ import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.data.Words;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +37,18 @@ public final class BatchWriter {
   /** As a signed number, a counter below this takes fewer bytes than its own eight. */
   private static final long COUNTER_LIMIT = 1L << 48;
 
+  /**
+   * What a key or an envelope may take besides its own bytes, with the numbers that follow it, and
+   * with what {@link Words#append} overwrites.
+   */
+  private static final int SPARE_BYTES = 16 * ByteWriter.LONGEST_NUMBER;
+
   private final ByteWriter out = new ByteWriter(64 << 10);
   private final NameCodes spaces = new NameCodes();
 
   private final NameCodes names = new NameCodes();
   private final Appends.Builder appends = new Appends.Builder();
+  private final CounterVersion priorCounter = new CounterVersion();
   private long term;
   private long firstSeqno;
   private long wallMillis;
@@ -85,19 +95,28 @@ public final class BatchWriter {
   }
 
   public void describe(EnvelopeSlices envelope, Verdict verdict, ByteSlice body) {
-    boolean hasId = envelope.packedId.length() > 0;
+    ByteSlice id = envelope.packedId;
+    boolean hasId = id.length() > 0;
     boolean hasBody = body.length() > 0;
-    out.putByte(
-        verdict.code() << BatchFormat.VERDICT_SHIFT
-            | (hasId ? BatchFormat.HAS_REQUEST_ID : 0)
-            | (hasBody ? BatchFormat.HAS_BODY : 0));
-    out.putSigned(envelope.millis - wallMillis);
-    out.putByte(envelope.role);
-    putName(envelope.caller);
-    putName(envelope.procedure);
+    byte[] bytes =
+        out.withRoom(
+            SPARE_BYTES + envelope.caller.length() + envelope.procedure.length() + id.length());
+    int at = out.size();
+    bytes[at] =
+        (byte)
+            (verdict.code() << BatchFormat.VERDICT_SHIFT
+                | (hasId ? BatchFormat.HAS_REQUEST_ID : 0)
+                | (hasBody ? BatchFormat.HAS_BODY : 0));
+    at = putErratic(envelope.millis - wallMillis, bytes, at + 1);
+    bytes[at] = (byte) envelope.role;
+    at = putName(envelope.caller, bytes, at + 1);
+    at = putName(envelope.procedure, bytes, at);
     if (hasId) {
-      out.putSized(envelope.packedId).putLong(envelope.fingerprint);
+      at = putSized(id.array(), id.offset(), id.length(), bytes, at);
+      ByteWriter.LONG.set(bytes, at, envelope.fingerprint);
+      at += Long.BYTES;
     }
+    out.truncate(at);
     if (hasBody) {
       out.putSized(body);
     }
@@ -138,22 +157,73 @@ public final class BatchWriter {
     long age = firstSeqno + count - prior.seqno();
     if (prior.isAbsent()) {
       insert(key, shape, value);
+    } else if (isCounter(value) && prior.length() == Long.BYTES) {
+      priorCounter.set(prior);
+      putCounter(key, shape, value.asLong(), priorCounter);
     } else if (isCounter(value)) {
-      boolean tellsPrior = age >= FRESH_VERSIONS && prior.length() == Long.BYTES;
-      long counter = value.asLong();
-      putKey(
-          BatchFormat.COUNTER | (tellsPrior ? BatchFormat.PRIOR_PATCH : 0), key, shape, key.end());
-      putErratic(counter);
-      listCounter(key, value);
-      if (tellsPrior) {
-        out.putNumber(term - prior.term()).putErraticNumber(age);
-        putErratic(counter - prior.asLong());
-      }
+      write(key, shape, value);
     } else if (age < FRESH_VERSIONS) {
       write(key, shape, value);
     } else {
       patch(key, shape, value, prior, age);
     }
+  }
+
+  /** The same for a value and a prior of eight bytes. */
+  public void replaceCounter(ByteSlice key, int shape, long value, CounterVersion prior) {
+    if (isCounter(value)) {
+      putCounter(key, shape, value, prior);
+    } else {
+      var before = new Versioned(prior.term, prior.seqno, Bytes.ofLong(prior.number).array());
+      replace(key, shape, ByteSlice.of(Bytes.ofLong(value).array()), VersionSlice.of(before));
+    }
+  }
+
+  /**
+   * Appends the open transaction's next row to a record table, and gives it its stamp.
+   *
+   * @param dateOffset where in the value the batch's time belongs, or negative if nowhere
+   */
+  public void append(ByteSlice unstamped, int shape, ByteSlice value, int dateOffset) {
+    if (value.isAbsent() || value.length() == Long.BYTES) {
+      appendCopy(unstamped, value, dateOffset);
+      return;
+    }
+    int end = unstamped.end() - Stamp.BYTES;
+    int length = value.length();
+    byte[] bytes = out.withRoom(SPARE_BYTES + unstamped.length() + length);
+    int at = putKey(BatchFormat.STAMPED | BatchFormat.PUT, unstamped, shape, end, bytes);
+    at = ByteWriter.putErraticNumber(length, bytes, at);
+    System.arraycopy(value.array(), value.offset(), bytes, at, length);
+    if (dateOffset >= 0) {
+      LedgerTime.writeDate(bytes, at + dateOffset, wallMillis);
+    }
+    out.truncate(at + length);
+    appends.add(unstamped, firstSeqno + count, appended++, at, length);
+  }
+
+  /** For the rare value that the payload does not have as it is. */
+  private void appendCopy(ByteSlice unstamped, ByteSlice value, int dateOffset) {
+    byte[] copy = value.isAbsent() ? null : value.toArray();
+    if (copy != null && dateOffset >= 0) {
+      LedgerTime.writeDate(copy, dateOffset, wallMillis);
+    }
+    insert(Stamp.restamped(unstamped.toArray(), firstSeqno + count, appended), copy);
+  }
+
+  private void putCounter(ByteSlice key, int shape, long value, CounterVersion prior) {
+    long age = firstSeqno + count - prior.seqno;
+    boolean tellsPrior = age >= FRESH_VERSIONS;
+    int tag = BatchFormat.COUNTER | (tellsPrior ? BatchFormat.PRIOR_PATCH : 0);
+    byte[] bytes = out.withRoom(SPARE_BYTES + key.length());
+    int at = putErratic(value, bytes, putKey(tag, key, shape, key.end(), bytes));
+    if (tellsPrior) {
+      at = ByteWriter.putNumber(term - prior.term, bytes, at);
+      at = ByteWriter.putErraticNumber(age, bytes, at);
+      at = putErratic(value - prior.number, bytes, at);
+    }
+    out.truncate(at);
+    listCounter(key, value);
   }
 
   private void patch(ByteSlice key, int shape, ByteSlice value, VersionSlice prior, long age) {
@@ -200,78 +270,106 @@ public final class BatchWriter {
   }
 
   private void putWrite(int priorTag, ByteSlice key, int shape, int keyEnd, ByteSlice value) {
-    if (isCounter(value)) {
-      putKey(priorTag | BatchFormat.COUNTER, key, shape, keyEnd);
-      putErratic(value.asLong());
-      listCounter(key, value);
-    } else if (value.isAbsent()) {
-      putKey(priorTag | BatchFormat.DELETE, key, shape, keyEnd);
-    } else {
-      putKey(priorTag | BatchFormat.PUT, key, shape, keyEnd);
-      out.putSized(value);
+    byte[] bytes = out.withRoom(SPARE_BYTES + key.length() + value.length());
+    int kind =
+        isCounter(value)
+            ? BatchFormat.COUNTER
+            : value.isAbsent() ? BatchFormat.DELETE : BatchFormat.PUT;
+    int at = putKey(priorTag | kind, key, shape, keyEnd, bytes);
+    if (kind == BatchFormat.COUNTER) {
+      at = putErratic(value.asLong(), bytes, at);
+      listCounter(key, value.asLong());
+    } else if (kind == BatchFormat.PUT) {
+      at = putSized(value.array(), value.offset(), value.length(), bytes, at);
       if (Appends.isAppend(key, firstSeqno + count)) {
-        appends.add(key, out.size() - value.length(), value.length());
+        appends.add(key, at - value.length(), value.length());
       }
     }
+    out.truncate(at);
   }
 
-  private void listCounter(ByteSlice key, ByteSlice value) {
+  private void listCounter(ByteSlice key, long value) {
     if (Appends.isAppend(key, firstSeqno + count)) {
-      appends.add(key, value);
+      appends.add(key, ByteSlice.of(Bytes.ofLong(value).array()));
     }
   }
 
-  /** Writes the tag, the key's space, and the key up to {@code end}. */
-  private void putKey(int tag, ByteSlice key, int shape, int end) {
+  /**
+   * Writes the tag, the key's space, and the key up to {@code end}, after what the batch has. This
+   * and the methods below are given an array that has room, and return where they stopped in it.
+   */
+  private int putKey(int tag, ByteSlice key, int shape, int end, byte[] bytes) {
     byte[] array = key.array();
-    int at = key.offset();
+    int from = key.offset();
+    int at = out.size();
     int spaceLength = shape & 0xFF;
-    int space = spaces.find(out, array, at, spaceLength);
-    if (space == NameCodes.UNKNOWN) {
-      putTag(tag, spaces.next());
-      spell(spaces, array, at, spaceLength);
+    int space = spaces.find(bytes, array, from, spaceLength);
+    if (space != NameCodes.UNKNOWN && space < BatchFormat.LONG_TABLE) {
+      bytes[at++] = (byte) (tag | space << BatchFormat.TABLE_SHIFT);
     } else {
-      putTag(tag, space);
+      at = putRareSpace(tag, space, key, spaceLength, bytes);
     }
-    at += spaceLength;
+    from += spaceLength;
     for (int lengths = shape >>> Byte.SIZE; lengths != 0; lengths >>>= Byte.SIZE) {
       int length = lengths & 0xFF;
-      int code = names.find(out, array, at, length);
+      int code = names.find(bytes, array, from, length);
       if (code != NameCodes.UNKNOWN) {
-        out.putNumber(2L * code + 1);
+        at = putCode(2 * code + 1, bytes, at);
       } else if (names.isFull()) {
         break;
       } else {
-        out.putNumber(2L * names.next() + 1);
-        spell(names, array, at, length);
+        at = spell(names, array, from, length, bytes, putCode(2 * names.next() + 1, bytes, at));
       }
-      at += length + 1;
+      from += length + 1;
     }
-    out.putNumber(2L * (end - at)).put(array, at, end - at);
+    at = ByteWriter.putNumber(2L * (end - from), bytes, at);
+    Words.appendName(array, from, bytes, at, end - from);
+    return at + end - from;
   }
 
-  private void putTag(int tag, int space) {
-    out.putByte(tag | Math.min(space, BatchFormat.LONG_TABLE) << BatchFormat.TABLE_SHIFT);
+  private int putRareSpace(int tag, int known, ByteSlice key, int length, byte[] bytes) {
+    int space = known == NameCodes.UNKNOWN ? spaces.next() : known;
+    int at = out.size();
+    bytes[at++] = (byte) (tag | Math.min(space, BatchFormat.LONG_TABLE) << BatchFormat.TABLE_SHIFT);
     if (space >= BatchFormat.LONG_TABLE) {
-      out.putNumber(space - BatchFormat.LONG_TABLE);
+      at = ByteWriter.putNumber(space - BatchFormat.LONG_TABLE, bytes, at);
     }
+    return space == known ? at : spell(spaces, key.array(), key.offset(), length, bytes, at);
   }
 
-  private void putName(ByteSlice name) {
-    int code = names.find(out, name.array(), name.offset(), name.length());
-    out.putNumber(code == NameCodes.UNKNOWN ? names.next() : code);
-    if (code == NameCodes.UNKNOWN) {
-      spell(names, name.array(), name.offset(), name.length());
+  private int putName(ByteSlice name, byte[] bytes, int from) {
+    int code = names.find(bytes, name.array(), name.offset(), name.length());
+    if (code != NameCodes.UNKNOWN) {
+      return putCode(code, bytes, from);
     }
+    int at = ByteWriter.putNumber(names.next(), bytes, from);
+    return spell(names, name.array(), name.offset(), name.length(), bytes, at);
   }
 
-  private void spell(NameCodes codes, byte[] name, int offset, int length) {
-    codes.add(out.putSized(name, offset, length), length);
+  /** Writes a number below 2^14, with no branch on whether it takes one byte or two. */
+  private static int putCode(int code, byte[] bytes, int at) {
+    int more = (0x7F - code) >>> (Integer.SIZE - 1);
+    bytes[at] = (byte) (code | more << 7);
+    bytes[at + 1] = (byte) (code >>> 7);
+    return at + 1 + more;
+  }
+
+  private static int spell(
+      NameCodes codes, byte[] name, int offset, int length, byte[] bytes, int at) {
+    int end = putSized(name, offset, length, bytes, at);
+    codes.add(bytes, end - length, length);
+    return end;
+  }
+
+  private static int putSized(byte[] source, int offset, int length, byte[] bytes, int from) {
+    int at = ByteWriter.putNumber(length, bytes, from);
+    Words.append(source, offset, bytes, at, length);
+    return at + length;
   }
 
   /** Writes a signed number whose length the processor could not guess. */
-  private void putErratic(long value) {
-    out.putErraticNumber(value << 1 ^ value >> 63);
+  private static int putErratic(long value, byte[] bytes, int at) {
+    return ByteWriter.putErraticNumber(value << 1 ^ value >> 63, bytes, at);
   }
 
   private static int shapeOf(byte[] key) {
@@ -279,9 +377,11 @@ public final class BatchWriter {
   }
 
   private static boolean isCounter(ByteSlice value) {
-    return value.length() == Long.BYTES
-        && value.asLong() < COUNTER_LIMIT
-        && value.asLong() > -COUNTER_LIMIT;
+    return value.length() == Long.BYTES && isCounter(value.asLong());
+  }
+
+  private static boolean isCounter(long value) {
+    return value < COUNTER_LIMIT && value > -COUNTER_LIMIT;
   }
 
   private static int sharedHead(ByteSlice first, ByteSlice second) {

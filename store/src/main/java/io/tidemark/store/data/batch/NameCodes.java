@@ -1,6 +1,5 @@
 package io.tidemark.store.data.batch;
 
-import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Words;
 import java.util.Arrays;
@@ -16,24 +15,26 @@ final class NameCodes {
   /** Past this many, a new name is not remembered, and is spelt out each time. */
   private static final int MOST_NAMES = 512;
 
-  private static final int SLOTS = 4 * MOST_NAMES;
+  private static final int SLOTS = 2 * MOST_NAMES;
 
-  // What is kept of each name: its first and its last eight bytes, and its offset above its length.
+  // A slot's words: the name's first eight bytes, its last eight if it has more, and where it lies
+  // in the batch, above its code, above one more than its length. The last is zero in a free slot.
   private static final int HEAD = 0;
   private static final int TAIL = 1;
   private static final int PLACE = 2;
-  private static final int WORDS = 3;
+  private static final int WORDS = 4;
+  private static final int CODE_SHIFT = Character.SIZE;
 
-  /** One more than the code of the name in each slot, and zero if it is free. */
-  private final short[] slots = new short[SLOTS];
+  /** The head and the tail are all of a name that is no longer. */
+  private static final int SHORT_BYTES = 2 * Long.BYTES;
 
-  private final short[] slotOfCode = new short[MOST_NAMES];
-  private final long[] known = new long[MOST_NAMES * WORDS];
+  private final long[] slots = new long[SLOTS * WORDS];
+  private final int[] slotOfCode = new int[MOST_NAMES];
   private int count;
 
   void clear() {
     for (int code = 0; code < Math.min(count, MOST_NAMES); code++) {
-      slots[slotOfCode[code]] = 0;
+      slots[slotOfCode[code] + PLACE] = 0;
     }
     count = 0;
   }
@@ -47,44 +48,49 @@ final class NameCodes {
     return count;
   }
 
-  /** The name's code, or {@link #UNKNOWN}. */
-  int find(ByteWriter batch, byte[] name, int offset, int length) {
-    long head = headOf(name, offset, length);
-    long tail = tailOf(name, offset, length);
-    for (int slot = firstSlot(head, name, offset, length);
-        slots[slot] != 0;
-        slot = (slot + 1) & (SLOTS - 1)) {
-      int code = slots[slot] - 1;
-      long place = known[code * WORDS + PLACE];
-      int at = (int) (place >>> Integer.SIZE);
-      if (known[code * WORDS + HEAD] == head
-          && known[code * WORDS + TAIL] == tail
-          && (int) place == length
-          && (length <= 2 * Long.BYTES
-              || Arrays.equals(batch.array(), at, at + length, name, offset, offset + length))) {
-        return code;
+  /** The name's code, or {@link #UNKNOWN}. This much is short enough to be inlined. */
+  int find(byte[] batch, byte[] name, int offset, int length) {
+    if (length <= Long.BYTES && offset <= name.length - Long.BYTES) {
+      long head = (long) Words.WORD.get(name, offset) & Words.mask(length);
+      int slot = slotOf(KeyHash.of(head));
+      int place = (int) slots[slot + PLACE];
+      if (slots[slot + HEAD] == head && (char) place == length + 1) {
+        return place >>> CODE_SHIFT;
       }
     }
-    return UNKNOWN;
+    long place = slots[search(batch, name, offset, length) + PLACE];
+    return place == 0 ? UNKNOWN : (int) place >>> CODE_SHIFT;
   }
 
-  /** Gives the next code to the name with which the batch now ends. */
-  void add(ByteWriter batch, int length) {
+  /** Gives the next code to the name that lies at this place in the batch. */
+  void add(byte[] batch, int offset, int length) {
     if (!isFull()) {
-      int offset = batch.size() - length;
-      long head = headOf(batch.array(), offset, length);
-      long tail = tailOf(batch.array(), offset, length);
-      int slot = firstSlot(head, batch.array(), offset, length);
-      while (slots[slot] != 0) {
-        slot = (slot + 1) & (SLOTS - 1);
-      }
-      slots[slot] = (short) (count + 1);
-      slotOfCode[count] = (short) slot;
-      known[count * WORDS + HEAD] = head;
-      known[count * WORDS + TAIL] = tail;
-      known[count * WORDS + PLACE] = (long) offset << Integer.SIZE | length;
+      int slot = search(batch, batch, offset, length);
+      slotOfCode[count] = slot;
+      slots[slot + HEAD] = headOf(batch, offset, length);
+      slots[slot + TAIL] = tailOf(batch, offset, length);
+      slots[slot + PLACE] = (long) offset << Integer.SIZE | (long) count << CODE_SHIFT | length + 1;
     }
     count++;
+  }
+
+  /** The name's slot, or else the free one that it would get. */
+  private int search(byte[] batch, byte[] name, int offset, int length) {
+    long head = headOf(name, offset, length);
+    long tail = tailOf(name, offset, length);
+    long hash = length <= Long.BYTES ? KeyHash.of(head) : KeyHash.of(name, offset, length);
+    for (int slot = slotOf(hash); ; slot = (slot + WORDS) & (SLOTS * WORDS - 1)) {
+      long place = slots[slot + PLACE];
+      int at = (int) (place >>> Integer.SIZE);
+      if (place == 0
+          || (slots[slot + HEAD] == head
+              && slots[slot + TAIL] == tail
+              && (char) place == length + 1
+              && (length <= SHORT_BYTES
+                  || Arrays.equals(batch, at, at + length, name, offset, offset + length)))) {
+        return slot;
+      }
+    }
   }
 
   private static long headOf(byte[] name, int offset, int length) {
@@ -92,13 +98,10 @@ final class NameCodes {
   }
 
   private static long tailOf(byte[] name, int offset, int length) {
-    return length <= Long.BYTES
-        ? 0
-        : (long) ByteWriter.LONG.get(name, offset + length - Long.BYTES);
+    return length <= Long.BYTES ? 0 : (long) Words.WORD.get(name, offset + length - Long.BYTES);
   }
 
-  private static int firstSlot(long head, byte[] name, int offset, int length) {
-    long hash = length <= Long.BYTES ? KeyHash.of(head) : KeyHash.of(name, offset, length);
-    return (int) hash & (SLOTS - 1);
+  private static int slotOf(long hash) {
+    return ((int) hash & (SLOTS - 1)) * WORDS;
   }
 }

@@ -4,7 +4,6 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.tidemark.api.Bytes;
-import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.txn.execute.Attempt;
 import io.tidemark.store.txn.execute.LockRequest;
 import io.tidemark.store.txn.execute.Prepared;
@@ -159,8 +158,7 @@ final class Reservation<T> {
   }
 
   boolean holds(FlatKey write) {
-    ByteSlice key = write.key();
-    return (mayName(write.hash()) || scanned.mayHold(key.array(), key.offset(), key.length()))
+    return (mayName(write.hash()) || scanned.mayHold(write.array(), write.offset(), write.length()))
         && holds(write.toStoredKey());
   }
 

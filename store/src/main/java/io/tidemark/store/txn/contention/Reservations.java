@@ -258,7 +258,7 @@ public final class Reservations<T> {
     prepared.ranges.forEach(range -> tables.add(Span.of(range.space())));
     run.keys()
         .filter(FlatKey::isRead)
-        .forEach(read -> tables.add(Span.of(Space.ofKey(read.key().toArray()))));
+        .forEach(read -> tables.add(Span.of(Space.ofKey(read.toArray()))));
     return tables;
   }
 

@@ -75,7 +75,7 @@ public final class PredictedWrites {
     run.open(prepared.flat());
     List<FlatKey> written = run.keys().filter(FlatKey::isWrite).toList();
     // Even if it is to be declined: nothing would show a later scan that it was not.
-    written.stream().filter(FlatKey::isAppended).forEach(row -> appended.add(row.key().toArray()));
+    written.stream().filter(FlatKey::isAppended).forEach(row -> appended.add(row.toArray()));
     if (!run.predictAdds()) {
       return false;
     }

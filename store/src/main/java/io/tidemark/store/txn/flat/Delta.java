@@ -43,9 +43,13 @@ final class Delta {
     }
   }
 
+  static boolean isWorthTrying(byte[] target, byte[] source) {
+    return Math.min(target.length, source.length) >= SHORTEST_COPY;
+  }
+
   static void put(byte[] target, byte[] source, ByteWriter out) {
     out.putNumber(target.length);
-    if (Math.min(target.length, source.length) < SHORTEST_COPY) {
+    if (!isWorthTrying(target, source)) {
       putBytes(target, 0, target.length, out);
     } else {
       new Delta(target, source, out).putPart(0, target.length, DEEPEST);

@@ -67,7 +67,7 @@ public final class FailedAdds {
     final long delta;
 
     Failed(FlatKey adds, FlatRun run) {
-      key = adds.key().toArray();
+      key = adds.toArray();
       bounds = adds.bounds(run.bytes());
       isAbsent = adds.base().isAbsent();
       before = Counters.numberIn(isAbsent ? null : adds.base().toArray(), key);

@@ -6,25 +6,35 @@ import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.CounterVersion;
 import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.KeyShape;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
-import io.tidemark.store.window.counter.CounterPlace;
+import io.tidemark.store.window.counter.PlacedKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One key of a {@link FlatRun}: what the run read of it and would write to it. It points into the
- * run's bytes, and is reused for the next run.
+ * One stored key of a {@link FlatRun}, with what the run read of it and would write to it. It
+ * points into the run's bytes, and is reused for the next run.
  */
-public final class FlatKey {
+public final class FlatKey extends PlacedKey {
   private static final int READS = RunFormat.READS_VALUE | RunFormat.READS_VERSION;
+  private static final int EARLIER_VALUES =
+      RunFormat.FOUND | RunFormat.PREDICTED | RunFormat.PREDICTED_ABSENT;
 
-  private final ByteSlice key = new ByteSlice();
+  /** A flag besides those that the run's bytes have. */
+  private static final int APPENDED = 1 << RunFormat.LENGTH_SHIFT;
+
+  /** The prior as numbers, if the key {@link #addsToCounter}. */
+  private final CounterVersion counter = new CounterVersion();
+
+  // Each of these is filled in only for a key whose flags say that it has one.
   private final ByteSlice value = new ByteSlice();
   private final VersionSlice fetched = new VersionSlice();
 
@@ -36,14 +46,16 @@ public final class FlatKey {
   private final ByteSlice predicted = new ByteSlice();
 
   private int flags;
-  private int hash;
-  private long place;
   private int shape;
   private int dateOffset;
-  private boolean isAppended;
 
   /** For a key that the run fetched or read, this means that it was written since. */
   private boolean isNewestKnown;
+
+  private boolean addsToCounter;
+
+  /** Whether any slice but the key may point at bytes. */
+  private boolean holdsValues;
 
   private long delta;
 
@@ -60,19 +72,9 @@ public final class FlatKey {
 
   FlatKey() {}
 
-  /** The stored key. */
-  public ByteSlice key() {
-    return key;
-  }
-
-  /** The hash of the key, unless it {@link #isAppended}. */
-  public int hash() {
-    return hash;
-  }
-
-  /** See {@link CounterPlace}. */
-  public long place() {
-    return place;
+  /** See {@link KeyShape}. */
+  public int shape() {
+    return shape;
   }
 
   /** Whether the run adds to the key, and leaves it to the sequencer to find what it holds. */
@@ -80,13 +82,8 @@ public final class FlatKey {
     return (flags & (RunFormat.ADD | RunFormat.SET | RunFormat.FETCHED | READS)) == RunFormat.ADD;
   }
 
-  /** See {@link KeyShape}. */
-  public int shape() {
-    return shape;
-  }
-
   public StoredKey toStoredKey() {
-    return new StoredKey(key.toArray());
+    return new StoredKey(toArray());
   }
 
   public boolean isRead() {
@@ -97,9 +94,11 @@ public final class FlatKey {
     return has(RunFormat.SET | RunFormat.ADD);
   }
 
-  /** Whether it is a new row of a record table, whose key still lacks its sequence number. */
+  /**
+   * Whether it is a new row of a record table. Such a key lacks its sequence number, and a hash.
+   */
   public boolean isAppended() {
-    return isAppended;
+    return has(APPENDED);
   }
 
   /** Where the transaction's date belongs in the value, or {@link KeyAccess#UNDATED}. */
@@ -109,7 +108,28 @@ public final class FlatKey {
 
   /** The key in the run's snapshot, and after {@link #catchUp} the key as it is now. */
   public VersionSlice prior() {
-    return isNewestKnown ? newest : fetched;
+    if (addsToCounter) {
+      ByteWriter.LONG.set(keptCounter, 0, counter.number);
+      newest.set(keptCounter, 0, Long.BYTES);
+      newest.setVersion(counter.term, counter.seqno);
+    }
+    return isNewestKnown ? newest : fetched();
+  }
+
+  /**
+   * Whether the run only adds to the key, and {@link #catchUp} found a counter there. Then {@link
+   * #priorCounter} and {@link #total} say all about the write.
+   */
+  public boolean addsToCounter() {
+    return addsToCounter;
+  }
+
+  public CounterVersion priorCounter() {
+    return counter;
+  }
+
+  public long total() {
+    return total;
   }
 
   /** False after a blind write, unless the window has the key. */
@@ -120,21 +140,37 @@ public final class FlatKey {
   /**
    * What the transaction leaves under the key, once it has been resolved.
    *
-   * @param counter eight bytes of the caller's, which get the sum if there are adds
+   * @param sum eight bytes of the caller's, which get the sum if there are adds
    */
-  public ByteSlice written(ByteSlice counter) {
+  public ByteSlice written(ByteSlice sum) {
     if (!hasAdd()) {
-      return value;
+      return value();
     }
-    ByteWriter.LONG.set(counter.array(), counter.offset(), total);
-    return counter;
+    ByteWriter.LONG.set(sum.array(), sum.offset(), total);
+    return sum;
   }
 
-  /** Takes the key's newest write after the run's version as its prior, if there is one. */
+  /** Returns whether the run only adds to the key, and the leader has kept what it holds now. */
+  boolean findKept(Window window) {
+    boolean isKept = onlyAdds() && window.findCounter(this, counter);
+    addsToCounter = isKept;
+    isNewestKnown = isKept;
+    return isKept;
+  }
+
+  private boolean onlyAdds() {
+    return (flags & (RunFormat.ADD | RunFormat.SET | READS | APPENDED)) == RunFormat.ADD;
+  }
+
+  /** Failing that, takes the key's newest write after the run's version as its prior, if any. */
   void catchUp(Window window, long runSeqno) {
-    isNewestKnown =
-        (isUnfetchedCounter() && window.findCounter(key, place, keptCounter, newest))
-            || (!isAppended && window.findAbove(key, hash, runSeqno, newest));
+    isNewestKnown = !isAppended() && window.findAbove(this, hash(), runSeqno, newest);
+    holdsValues |= isNewestKnown;
+    if (onlyAdds() && prior().length() == Long.BYTES) {
+      counter.set(prior());
+      addsToCounter = true;
+      isNewestKnown = true;
+    }
   }
 
   /** Whether {@link #catchUp} has found nothing for the adds to start from. */
@@ -145,6 +181,7 @@ public final class FlatKey {
   /** Takes what the key holds by now, or null if it is absent. */
   void setBase(@Nullable Versioned now) {
     newest.set(now);
+    holdsValues = true;
     isNewestKnown = true;
   }
 
@@ -159,7 +196,21 @@ public final class FlatKey {
 
   /** The value that the run started from: the fetched one, or one that its rerun predicted. */
   private ByteSlice seen() {
-    return has(RunFormat.PREDICTED | RunFormat.PREDICTED_ABSENT) ? predicted : fetched;
+    return has(RunFormat.PREDICTED | RunFormat.PREDICTED_ABSENT) ? predicted : fetched();
+  }
+
+  private VersionSlice fetched() {
+    if (!has(RunFormat.FOUND)) {
+      fetched.setAbsent();
+    }
+    return fetched;
+  }
+
+  private ByteSlice value() {
+    if (!has(RunFormat.PUT)) {
+      value.setAbsent();
+    }
+    return value;
   }
 
   boolean hasAdd() {
@@ -173,27 +224,33 @@ public final class FlatKey {
 
   /** Sums the adds and the prior, and returns false if that fails or breaks a bound. */
   boolean resolve() {
+    if (addsToCounter) {
+      return addTo(counter.number);
+    }
     Check.that(isPriorKnown() || has(RunFormat.SET), "an add knows what it starts from");
     return addTo(base());
   }
 
   /** The same, if the key is going to be as the run saw it. */
   boolean predict() {
-    return addTo(has(RunFormat.SET) ? value : seen());
+    return addTo(has(RunFormat.SET) ? value() : seen());
   }
 
   private boolean addTo(ByteSlice base) {
     if (base.isAbsent() ? has(RunFormat.MUST_EXIST) : base.length() != Long.BYTES) {
       return false;
     }
-    long before = base.isAbsent() ? 0 : base.asLong();
+    return addTo(base.isAbsent() ? 0 : base.asLong());
+  }
+
+  private boolean addTo(long before) {
     total = before + delta;
     return !Counters.overflows(before, delta) && total >= min && total <= max;
   }
 
   /** What the adds start from. */
   ByteSlice base() {
-    return has(RunFormat.SET) ? value : prior();
+    return has(RunFormat.SET) ? value() : prior();
   }
 
   long delta() {
@@ -215,83 +272,120 @@ public final class FlatKey {
     return bounds;
   }
 
-  /** Reads the run's next key. */
-  void read(ByteReader in, ByteSlice arguments, List<byte[]> attached) {
-    long head = in.getLong();
-    byte[] array = in.array();
+  /** Reads the key that begins at this place in the run's array, and returns where it ends. */
+  int read(byte[] array, int from, FlatRun run) {
+    long head = (long) ByteWriter.LONG.get(array, from);
     int length = (int) (head >>> RunFormat.LENGTH_SHIFT) & 0xFFFFFF;
-    int at = in.skip(length);
+    int at = from + Long.BYTES;
     flags = (char) head;
     shape = (int) (head >>> RunFormat.SHAPE_SHIFT);
-    key.set(array, at, length);
-    isAppended = Stamp.isUnsequenced(key);
-    hash = isAppended ? 0 : StoredKey.hash(key);
-    place = CounterPlace.of(key);
     isNewestKnown = false;
+    addsToCounter = false;
     dateOffset = KeyAccess.UNDATED;
-    if (has(RunFormat.PUT)) {
-      readValue(in, arguments, attached);
+    if (Stamp.isUnsequenced(array, at, length)) {
+      flags |= APPENDED;
+      set(array, at, length);
     } else {
-      value.setAbsent();
+      point(array, at, length);
     }
+    at += length;
+    if (has(RunFormat.PUT | EARLIER_VALUES)) {
+      at = readValues(array, at, run);
+    }
+    return hasAdd() ? readAdds(array, at) : at;
+  }
+
+  private int readValues(byte[] array, int from, FlatRun run) {
+    holdsValues = true;
+    int at = has(RunFormat.PUT) ? readValue(array, from, run) : from;
     if (has(RunFormat.FETCHED_COUNTER)) {
-      fetched.setVersion(in.getNumber(), in.getLong());
-      fetched.set(array, in.skip(Long.BYTES), Long.BYTES);
-    } else if (has(RunFormat.FOUND)) {
-      readFetched(in, attached);
+      fetched.setVersion(
+          (long) ByteWriter.LONG.get(array, at),
+          (long) ByteWriter.LONG.get(array, at + Long.BYTES));
+      fetched.set(array, at + 2 * Long.BYTES, Long.BYTES);
+      at += 3 * Long.BYTES;
+    }
+    int unread = has(RunFormat.FETCHED_COUNTER) ? EARLIER_VALUES - RunFormat.FOUND : EARLIER_VALUES;
+    return has(unread) ? readEarlierValues(run.readerAt(at), run.attached()) : at;
+  }
+
+  private int readValue(byte[] array, int from, FlatRun run) {
+    int length = (int) ByteWriter.INT.get(array, from);
+    int at = from + Integer.BYTES;
+    if (has(RunFormat.VALUE_ATTACHED)) {
+      byte[] attached = run.attached().get(length);
+      value.set(attached, 0, attached.length);
+    } else if (length == RunFormat.DELTA) {
+      ByteReader in = run.readerAt(at);
+      Delta.get(in, run.arguments(), value);
+      at = in.position();
     } else {
-      fetched.setAbsent();
+      value.set(array, at, Objects.checkIndex(length, array.length));
+      at += length;
+    }
+    if (has(RunFormat.DATED)) {
+      int offset = (int) ByteWriter.INT.get(array, at);
+      dateOffset = Objects.checkFromIndexSize(offset, LedgerTime.DATE_BYTES, value.length());
+      at += Integer.BYTES;
+    }
+    return at;
+  }
+
+  private int readEarlierValues(ByteReader in, List<byte[]> attached) {
+    if (has(RunFormat.FOUND) && !has(RunFormat.FETCHED_COUNTER)) {
+      readFetched(in, attached);
     }
     if (has(RunFormat.PREDICTED)) {
       in.getSized(predicted);
     } else if (has(RunFormat.PREDICTED_ABSENT)) {
       predicted.setAbsent();
     }
-    if (hasAdd()) {
-      readAdds(in);
-    }
-  }
-
-  private void readValue(ByteReader in, ByteSlice arguments, List<byte[]> attached) {
-    if (has(RunFormat.VALUE_ATTACHED)) {
-      getAttached(in, attached, value);
-    } else {
-      Delta.get(in, arguments, value);
-    }
-    if (has(RunFormat.DATED)) {
-      dateOffset = in.getInt(value.length() - LedgerTime.DATE_BYTES);
-    }
+    return in.position();
   }
 
   private void readFetched(ByteReader in, List<byte[]> attached) {
-    fetched.setVersion(in.getNumber(), in.getLong());
+    fetched.setVersion(in.getLong(), in.getLong());
     if (has(RunFormat.FETCHED_ATTACHED)) {
-      getAttached(in, attached, fetched);
+      byte[] bytes = attached.get(in.getInt(attached.size() - 1));
+      fetched.set(bytes, 0, bytes.length);
     } else {
-      Delta.get(in, value, fetched);
+      Delta.get(in, value(), fetched);
     }
   }
 
   /** Lets go of the run's bytes and the window's. */
   void clear() {
-    key.setAbsent();
-    value.setAbsent();
-    fetched.setAbsent();
-    newest.setAbsent();
-    predicted.setAbsent();
+    setAbsent();
+    if (holdsValues) {
+      holdsValues = false;
+      value.setAbsent();
+      fetched.setAbsent();
+      newest.setAbsent();
+      predicted.setAbsent();
+    }
   }
 
-  private static void getAttached(ByteReader in, List<byte[]> attached, ByteSlice into) {
-    byte[] bytes = attached.get(in.getInt(attached.size() - 1));
-    into.set(bytes, 0, bytes.length);
+  private int readAdds(byte[] array, int from) {
+    delta = (long) ByteWriter.LONG.get(array, from);
+    min = Long.MIN_VALUE;
+    max = Long.MAX_VALUE;
+    boundsLength = 0;
+    return has(RunFormat.LIMITS) ? readLimits(array, from + Long.BYTES) : from + Long.BYTES;
   }
 
-  private void readAdds(ByteReader in) {
-    delta = in.getLong();
-    min = has(RunFormat.HAS_MIN) ? in.getLong() : Long.MIN_VALUE;
-    max = has(RunFormat.HAS_MAX) ? in.getLong() : Long.MAX_VALUE;
-    boundsLength = has(RunFormat.LIMITS) ? in.getLength() : 0;
-    boundsAt = in.skip(boundsLength);
+  private int readLimits(byte[] array, int from) {
+    int at = from;
+    if (has(RunFormat.HAS_MIN)) {
+      min = (long) ByteWriter.LONG.get(array, at);
+      at += Long.BYTES;
+    }
+    if (has(RunFormat.HAS_MAX)) {
+      max = (long) ByteWriter.LONG.get(array, at);
+      at += Long.BYTES;
+    }
+    boundsLength = Objects.checkIndex((int) ByteWriter.INT.get(array, at), array.length);
+    boundsAt = at + Integer.BYTES;
+    return boundsAt + boundsLength;
   }
 
   private boolean has(int anyOf) {

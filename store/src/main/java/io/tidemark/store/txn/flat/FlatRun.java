@@ -5,6 +5,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.Versioned;
@@ -13,8 +14,10 @@ import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
+import io.tidemark.store.window.counter.PlacedKey;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +33,11 @@ public final class FlatRun {
   private final ByteReader in = new ByteReader();
   private final ByteSlice bytes = new ByteSlice();
   private final EnvelopeSlices envelope = new EnvelopeSlices();
-  private final ByteSlice requestKey = new ByteSlice();
+  private final PlacedKey requestKey = new PlacedKey();
   private final ByteSlice body = new ByteSlice();
   private final ByteSlice arguments = new ByteSlice();
   private final ByteSlice restOfCall = new ByteSlice();
+  private List<byte[]> attached = List.of();
   private FlatKey[] keys = {};
   private int keyCount;
 
@@ -44,26 +48,25 @@ public final class FlatRun {
   private long seqno;
   private long expiryMillis;
   private long earliestMillis;
-  private long runNanos;
-  private int requestHash;
+  private boolean lacksCounters;
   private int verdictCode;
 
   /** Reads a run that this process made. */
   @CanIgnoreReturnValue
   public FlatRun open(RunBytes run) {
-    var _ = start(run.flat(), 0, run.flat().length);
-    read(run.attached());
+    attached = run.attached();
+    var _ = read(run.flat(), 0, run.flat().length);
     return this;
   }
 
   /** Reads another node's run. Returns false unless the program with this code encoded it. */
   public boolean tryOpen(byte[] array, int offset, int length, long code) {
     try {
-      if (start(array, offset, length) != code) {
+      if (length < RunFormat.HEADER_BYTES || longAt(array, offset + RunFormat.CODE) != code) {
         return false;
       }
-      read(List.of());
-      return isTransaction() && in.remaining() == 0;
+      attached = List.of();
+      return read(array, offset, length) == offset + length && isTransaction();
     } catch (FormatException | IndexOutOfBoundsException malformed) {
       return false;
     }
@@ -85,6 +88,7 @@ public final class FlatRun {
     arguments.setAbsent();
     restOfCall.setAbsent();
     bytes.setAbsent();
+    attached = List.of();
     in.reset(bytes.array(), 0, 0);
   }
 
@@ -112,7 +116,7 @@ public final class FlatRun {
   }
 
   public long runNanos() {
-    return runNanos;
+    return (int) ByteWriter.INT.get(bytes.array(), bytes.offset() + RunFormat.RUN_NANOS);
   }
 
   /** False for a refusal or a duplicate, which the sequencer only delivers. */
@@ -134,12 +138,8 @@ public final class FlatRun {
   }
 
   /** The key of the row that remembers the request. Absent if the run writes none. */
-  public ByteSlice requestKey() {
+  public PlacedKey requestKey() {
     return requestKey;
-  }
-
-  public int requestHash() {
-    return requestHash;
   }
 
   /** Makes it a run without a request ID, as that belongs to an earlier attempt that only read. */
@@ -180,11 +180,15 @@ public final class FlatRun {
    * must have every write since the run's version.
    */
   public @Nullable FlatKey findStaleRead(Window window) {
+    lacksCounters = false;
     for (int i = 0; i < keyCount; i++) {
       FlatKey key = keys[i];
-      key.catchUp(window, seqno);
-      if (!key.isCurrent()) {
-        return key;
+      if (!key.findKept(window)) {
+        key.catchUp(window, seqno);
+        if (!key.isCurrent()) {
+          return key;
+        }
+        lacksCounters |= key.lacksBase();
       }
     }
     return null;
@@ -197,7 +201,7 @@ public final class FlatRun {
    * @param head reads the state at that version or a later one, and may throw
    */
   public void readMissingCounters(Function<StoredKey, @Nullable Versioned> head) {
-    for (int i = 0; i < keyCount; i++) {
+    for (int i = 0; lacksCounters && i < keyCount; i++) {
       if (keys[i].lacksBase()) {
         keys[i].setBase(head.apply(keys[i].toStoredKey()));
       }
@@ -224,54 +228,79 @@ public final class FlatRun {
     return keys().allMatch(FlatKey::addsToWhatWasSeen);
   }
 
-  /** Returns the run's code. */
-  private long start(byte[] array, int offset, int length) {
-    bytes.set(array, offset, length);
-    keyCount = 0;
-    return in.reset(array, offset, length).getNumber();
+  ByteSlice arguments() {
+    return arguments;
   }
 
-  private void read(List<byte[]> attached) {
-    term = in.getNumber();
-    seqno = in.getNumber();
-    envelope.millis = in.getNumber();
-    long lifeMillis = in.getNumber();
-    expiryMillis = lifeMillis == 0 ? RunHeader.NEVER : envelope.millis + lifeMillis;
-    earliestMillis = in.getNumber();
-    runNanos = in.getNumber();
-    readEnvelope();
-    if (in.getByte() == RunFormat.WITH_CALL) {
-      in.getSized(arguments);
-      in.getSized(restOfCall);
-    } else {
-      arguments.setAbsent();
+  List<byte[]> attached() {
+    return attached;
+  }
+
+  /** Reads the rest of the run, from this place in its array. */
+  ByteReader readerAt(int at) {
+    return in.reset(bytes.array(), at, bytes.end() - at);
+  }
+
+  /** Returns where the run ends. Only the caller checks that this is not beyond its length. */
+  private int read(byte[] array, int offset, int length) {
+    bytes.set(array, offset, length);
+    keyCount = 0;
+    term = longAt(array, offset + RunFormat.TERM);
+    seqno = longAt(array, offset + RunFormat.SEQNO);
+    int count =
+        Objects.checkIndex((int) ByteWriter.INT.get(array, offset + RunFormat.KEYS), length);
+    int at = readEnvelope(array, offset);
+    expiryMillis = RunHeader.NEVER;
+    earliestMillis = 0;
+    arguments.setAbsent();
+    if (array[offset + RunFormat.PARTS] != 0) {
+      at = readParts(array[offset + RunFormat.PARTS], readerAt(at));
     }
-    int count = in.getLength();
     if (count > keys.length) {
       growTo(count);
     }
     usedKeys = Math.max(usedKeys, count);
     for (int i = 0; i < count; i++) {
-      keys[i].read(in, arguments, attached);
+      at = keys[i].read(array, at, this);
     }
     keyCount = count;
+    return at;
   }
 
-  private void readEnvelope() {
-    envelope.role = in.getByte();
-    in.getSized(envelope.caller);
-    verdictCode = in.getByte();
-    in.getSized(envelope.procedure);
-    in.getSized(envelope.packedId);
-    if (envelope.packedId.length() == 0) {
-      envelope.fingerprint = 0;
+  private int readEnvelope(byte[] array, int offset) {
+    envelope.millis = longAt(array, offset + RunFormat.MILLIS);
+    envelope.fingerprint = longAt(array, offset + RunFormat.FINGERPRINT);
+    envelope.role = array[offset + RunFormat.ROLE];
+    verdictCode = array[offset + RunFormat.VERDICT];
+    long lengths = longAt(array, offset + RunFormat.LENGTHS);
+    int at = offset + RunFormat.HEADER_BYTES;
+    at = envelope.caller.set(array, at, (char) (lengths >>> 48)).end();
+    at = envelope.procedure.set(array, at, (char) (lengths >>> 32)).end();
+    at = envelope.packedId.set(array, at, (char) (lengths >>> 16)).end();
+    int keyLength = (char) lengths;
+    if (keyLength == 0) {
       requestKey.setAbsent();
     } else {
-      envelope.fingerprint = in.getLong();
-      in.getSized(requestKey);
-      requestHash = StoredKey.hash(requestKey);
+      requestKey.point(array, at, keyLength);
     }
-    in.getSized(body);
+    int bodyLength = (int) ByteWriter.INT.get(array, offset + RunFormat.BODY_LENGTH);
+    return body.set(array, at + keyLength, Objects.checkIndex(bodyLength, array.length)).end();
+  }
+
+  private int readParts(int parts, ByteReader rest) {
+    if ((parts & RunFormat.WITH_TIMES) != 0) {
+      expiryMillis = rest.getLong();
+      earliestMillis = rest.getLong();
+    }
+    if ((parts & RunFormat.WITH_CALL) != 0) {
+      rest.getSized(arguments);
+      rest.getSized(restOfCall);
+    }
+    return rest.position();
+  }
+
+  private static long longAt(byte[] array, int at) {
+    return (long) ByteWriter.LONG.get(array, at);
   }
 
   private void growTo(int count) {

@@ -1,5 +1,6 @@
 package io.tidemark.store.txn.flat;
 
+import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Bound;
@@ -48,11 +49,10 @@ public final class FlatRunWriter {
 
   /** Encodes a run for the sequencer of this process. */
   public static RunBytes local(RunHeader header, List<KeyAccess> accesses) {
-    int usualBytes = header.requestKey() == null ? 64 : 160;
+    int usualBytes = header.requestKey() == null ? 96 : 184;
     var out = new ByteWriter(usualBytes + header.body().length() + 88 * accesses.size());
     var writer = new FlatRunWriter(out, false);
-    writer.putHeader(header, null);
-    out.putNumber(accesses.size());
+    writer.putHeader(header, null, accesses.size());
     for (int i = 0; i < accesses.size(); i++) {
       writer.putKey(accesses.get(i), NOTHING);
     }
@@ -70,8 +70,7 @@ public final class FlatRunWriter {
       RunHeader header, @Nullable Request call, List<KeyAccess> accesses, ByteWriter out) {
     var writer = new FlatRunWriter(out, true);
     int mostBytes = out.size() + MOST_SHIPPED_BYTES;
-    byte[] arguments = writer.putHeader(header, call);
-    out.putNumber(accesses.size());
+    byte[] arguments = writer.putHeader(header, call, accesses.size());
     long valueBytes = 0;
     for (int i = 0; i < accesses.size() && out.size() <= mostBytes; i++) {
       KeyAccess access = accesses.get(i);
@@ -84,29 +83,45 @@ public final class FlatRunWriter {
 
   /** Returns the arguments that it wrote, if any. */
   @CanIgnoreReturnValue
-  private byte[] putHeader(RunHeader header, @Nullable Request call) {
+  private byte[] putHeader(RunHeader header, @Nullable Request call, int keys) {
     Envelope envelope = header.envelope();
-    long expiryMillis = header.expiryMillis();
-    out.putNumber(header.code());
-    out.putNumber(header.version().term()).putNumber(header.version().seqno());
-    out.putNumber(envelope.millis());
-    out.putNumber(expiryMillis == RunHeader.NEVER ? 0 : expiryMillis - envelope.millis());
-    out.putNumber(header.earliestMillis()).putNumber(header.runNanos());
-    out.putByte(Envelope.codeOf(envelope.caller().role())).putName(envelope.caller().name());
     Verdict verdict = header.verdict();
-    out.putByte(verdict == null ? RunFormat.NO_VERDICT : verdict.code());
-    out.putName(verdict == null ? "" : envelope.procedure());
-    put(envelope.packedId().array());
-    if (header.requestKey() != null) {
-      out.putLong(envelope.fingerprint());
-      put(header.requestKey().bytes());
+    String caller = envelope.caller().name();
+    String procedure = verdict == null ? "" : envelope.procedure();
+    byte[] id = envelope.packedId().array();
+    byte[] key = header.requestKey() == null ? NOTHING : header.requestKey().bytes();
+    byte[] body = header.body().array();
+    boolean hasTimes = header.expiryMillis() != RunHeader.NEVER || header.earliestMillis() != 0;
+    boolean hasCall = call != null && call.operation() instanceof Operation.Call;
+    int at = out.skip(RunFormat.HEADER_BYTES);
+    byte[] array = out.array();
+    ByteWriter.LONG.set(array, at + RunFormat.CODE, header.code());
+    ByteWriter.LONG.set(array, at + RunFormat.TERM, header.version().term());
+    ByteWriter.LONG.set(array, at + RunFormat.SEQNO, header.version().seqno());
+    ByteWriter.LONG.set(array, at + RunFormat.MILLIS, envelope.millis());
+    long names = (long) caller.length() << Character.SIZE | procedure.length();
+    long lengths = names << Integer.SIZE | (long) id.length << Character.SIZE | key.length;
+    ByteWriter.LONG.set(array, at + RunFormat.LENGTHS, lengths);
+    array[at + RunFormat.ROLE] = (byte) Envelope.codeOf(envelope.caller().role());
+    array[at + RunFormat.VERDICT] =
+        (byte) (verdict == null ? RunFormat.NO_VERDICT : verdict.code());
+    array[at + RunFormat.PARTS] =
+        (byte) ((hasTimes ? RunFormat.WITH_TIMES : 0) | (hasCall ? RunFormat.WITH_CALL : 0));
+    ByteWriter.INT.set(array, at + RunFormat.BODY_LENGTH, body.length);
+    ByteWriter.INT.set(array, at + RunFormat.KEYS, keys);
+    ByteWriter.INT.set(array, at + RunFormat.RUN_NANOS, Ints.saturatedCast(header.runNanos()));
+    ByteWriter.LONG.set(array, at + RunFormat.FINGERPRINT, envelope.fingerprint());
+    out.putAscii(caller).putAscii(procedure).put(id, 0, id.length).put(key, 0, key.length);
+    out.put(body, 0, body.length);
+    if (hasTimes) {
+      out.putLong(header.expiryMillis()).putLong(header.earliestMillis());
     }
-    put(header.body().array());
-    if (call == null || !(call.operation() instanceof Operation.Call(_, Bytes arguments))) {
-      out.putByte(0);
-      return NOTHING;
-    }
-    out.putByte(RunFormat.WITH_CALL);
+    return call != null && call.operation() instanceof Operation.Call(_, Bytes arguments)
+        ? putCall(call, arguments)
+        : NOTHING;
+  }
+
+  private byte[] putCall(Request call, Bytes arguments) {
     put(arguments.array());
     int rest = out.beginSized();
     put(Objects.requireNonNullElse(call.requestId(), Bytes.EMPTY).array());
@@ -125,7 +140,7 @@ public final class FlatRunWriter {
       putValue(access.value, arguments);
     }
     if (access.dateOffset != KeyAccess.UNDATED) {
-      out.putNumber(access.dateOffset);
+      out.putInt(access.dateOffset);
     }
     if (access.fetched != null && !putFetched(access.fetched, access.value)) {
       access.forgetLargeValue();
@@ -148,11 +163,18 @@ public final class FlatRunWriter {
 
   private void putValue(byte[] value, byte[] source) {
     if (isAttached(value)) {
-      out.putNumber(attached.size());
-      attached.add(value);
+      out.putInt(attach(value));
+    } else if (Delta.isWorthTrying(value, source)) {
+      Delta.put(value, source, out.putInt(RunFormat.DELTA));
     } else {
-      Delta.put(value, source, out);
+      out.putInt(value.length).put(value, 0, value.length);
     }
+  }
+
+  /** Returns its index. */
+  private int attach(byte[] value) {
+    attached.add(value);
+    return attached.size() - 1;
   }
 
   private boolean isAttached(byte @Nullable [] value) {
@@ -180,23 +202,27 @@ public final class FlatRunWriter {
       out.putLong(max);
     }
     if (limits != 0) {
-      int list = out.beginSized();
+      int list = out.putInt(0).size();
       for (int i = 0; i < all.size(); i++) {
         putBound(all.get(i));
       }
-      out.endSized(list);
+      ByteWriter.INT.set(out.array(), list - Integer.BYTES, out.size() - list);
     }
     return limits;
   }
 
   /** Returns false if the fetched value takes too much to be shipped. */
   private boolean putFetched(Versioned fetched, byte @Nullable [] value) {
-    int valueStart = out.putNumber(fetched.term()).putLong(fetched.seqno()).size();
+    int valueStart = out.putLong(fetched.term()).putLong(fetched.seqno()).size();
     if (fetched.value().length == Long.BYTES) {
       out.put(fetched.value(), 0, Long.BYTES);
       return true;
     }
-    putValue(fetched.value(), isShipped && value != null ? value : NOTHING);
+    if (isAttached(fetched.value())) {
+      out.putNumber(attach(fetched.value()));
+    } else {
+      Delta.put(fetched.value(), isShipped && value != null ? value : NOTHING, out);
+    }
     return !isShipped || out.size() - valueStart <= MOST_FETCHED_BYTES;
   }
 

@@ -1,18 +1,18 @@
 package io.tidemark.store.txn.flat;
 
 /**
- * The constants of a run's bytes. Numbers are variable-length, but take eight bytes where they are
- * in capitals, and text and bytes are sized.
+ * The constants of a run's bytes. Numbers have a fixed width, so that the sequencer reads each with
+ * one instruction: eight bytes where they are in capitals, and otherwise four.
  *
  * <pre>
- * run      = code, term, seqno, millis, life, earliest date, run nanos, envelope, [call], count, key*
- * envelope = role, caller, verdict, procedure, packed request ID,
- *            [eight bytes of fingerprint, key of the request's row], body, WITH_CALL or 0
- * call     = arguments, sized (request ID, first attempt, serial)
- * key      = head, stored key, [value], [date's offset], [term, SEQNO, fetched value],
- *            [predicted value], [adds]
- * head     = eight bytes: the key's shape, its length and the flags
- * adds     = SUM, [MIN], [MAX], [sized bound*]
+ * run      = header, caller, procedure, packed request ID, key of the request's row, body,
+ *            [EXPIRY, EARLIEST DATE], [call], key*
+ * call     = sized arguments, sized (sized request ID, first attempt, sized serial)
+ * key      = HEAD, stored key, [value], [date's offset], [TERM, SEQNO, fetched value],
+ *            [sized predicted value], [adds]
+ * value    = length, bytes | DELTA, delta | index among the attached
+ * head     = the key's shape, its length and the flags
+ * adds     = SUM, [MIN], [MAX], [length, bound*]
  * bound    = NEW_BOUND, a {@link BoundCodec}'s bytes | where in the run those bytes already are
  * </pre>
  *
@@ -28,7 +28,30 @@ final class RunFormat {
   /** The verdict of a run that is refused or is a duplicate, and so becomes no transaction. */
   static final int NO_VERDICT = 0;
 
+  // Where the header has its fields. Those that seldom differ lie together, which compresses best.
+  static final int CODE = 0;
+  static final int TERM = 8;
+  static final int SEQNO = 16;
+  static final int MILLIS = 24;
+
+  /** Those of the caller, the procedure, the request ID and its key, in two bytes each. */
+  static final int LENGTHS = 32;
+
+  static final int ROLE = 40;
+  static final int VERDICT = 41;
+  static final int PARTS = 42;
+  static final int BODY_LENGTH = 43;
+  static final int KEYS = 47;
+  static final int RUN_NANOS = 51;
+  static final int FINGERPRINT = 55;
+  static final int HEADER_BYTES = 63;
+
+  // The parts that a run may have.
   static final int WITH_CALL = 1;
+  static final int WITH_TIMES = 2;
+
+  /** In place of a value's length. */
+  static final int DELTA = -1;
 
   // The flags of a key.
   static final int READS_VALUE = 1;

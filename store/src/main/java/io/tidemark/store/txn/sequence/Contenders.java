@@ -22,11 +22,9 @@ final class Contenders<T> {
   private final Window window;
   private final List<Contender<T>> all = new ArrayList<>();
   private final int[] hashes = new int[MOST_KEYS];
-  private final int[] unsoughtHashes = new int[MOST_KEYS];
   private final long[] places = new long[MOST_KEYS];
   private int count;
   private int keys;
-  private int unsought;
   private int placed;
   private long oldestSeqno = Long.MAX_VALUE;
 
@@ -41,7 +39,7 @@ final class Contenders<T> {
   }
 
   boolean isFull() {
-    return count == MOST_RUNS || keys + unsought >= MOST_KEYS;
+    return count == MOST_RUNS || keys + placed >= MOST_KEYS;
   }
 
   /** A free one to open a run in. It joins the group only by {@link #keep}. */
@@ -57,13 +55,14 @@ final class Contenders<T> {
     FlatRun run = all.get(count++).run;
     oldestSeqno = Math.min(oldestSeqno, run.seqno());
     if (!run.requestKey().isAbsent()) {
-      hashes[keys++] = run.requestHash();
+      hashes[keys++] = run.requestKey().hash();
     }
-    for (int i = 0; i < run.keyCount() && keys + unsought < MOST_KEYS; i++) {
+    for (int i = 0; i < run.keyCount() && keys + placed < MOST_KEYS; i++) {
       FlatKey key = run.key(i);
-      if (key.isUnfetchedCounter()) {
-        unsoughtHashes[unsought++] = key.hash();
-      } else if (!key.isAppended()) {
+      if (key.isAppended()) {
+        continue;
+      }
+      if (!key.isUnfetchedCounter()) {
         hashes[keys++] = key.hash();
       }
       if (key.place() != CounterPlace.NONE && key.isWrite()) {
@@ -75,13 +74,11 @@ final class Contenders<T> {
   /** Prefetches for the group, gives each of its runs its turn, and starts an empty group. */
   void drain(Consumer<Contender<T>> turn) {
     sink += window.prefetchCounters(places, placed);
-    sink += window.prefetchForWrites(unsoughtHashes, unsought);
     sink += window.prefetch(hashes, keys, oldestSeqno);
     oldestSeqno = Long.MAX_VALUE;
     int opened = count;
     count = 0;
     keys = 0;
-    unsought = 0;
     placed = 0;
     for (int i = 0; i < opened; i++) {
       turn.accept(all.get(i));

@@ -9,7 +9,6 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
 import io.tidemark.store.data.Space;
-import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
 import io.tidemark.store.data.batch.BatchWriter;
@@ -17,7 +16,6 @@ import io.tidemark.store.data.batch.EnvelopeSlices;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.flat.FlatKey;
 import io.tidemark.store.txn.flat.FlatRun;
-import io.tidemark.store.txn.flat.KeyAccess;
 import io.tidemark.store.txn.request.OldSpellings;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
@@ -37,10 +35,8 @@ final class OpenBatch {
   private final long term;
   private final BatchWriter writer = new BatchWriter();
 
-  // Room for the few keys and values that are not in a run's bytes as they stand.
-  private final ByteWriter keyBytes = new ByteWriter(256);
-  private final ByteWriter valueBytes = new ByteWriter(4096);
-  private final ByteSlice madeKey = new ByteSlice();
+  // Room for the few values that are not in a run's bytes as they stand.
+  private final ByteWriter valueBytes = new ByteWriter(128);
   private final ByteSlice madeValue = new ByteSlice();
   private final ByteSlice counter = ByteSlice.of(new byte[Long.BYTES]);
   private final ByteSlice noBody = new ByteSlice();
@@ -52,9 +48,6 @@ final class OpenBatch {
 
   /** The date that this term last wrote to the state. */
   private long storedMillis;
-
-  /** How many rows the open transaction has appended. */
-  private int appended;
 
   OpenBatch(Store store, long term) {
     this.store = store;
@@ -95,11 +88,13 @@ final class OpenBatch {
     Verdict verdict = run.verdict();
     boolean hasBody = verdict == Verdict.RETURNED || verdict == Verdict.DECLINED;
     long seqno = begin(run, verdict, hasBody ? run.body() : noBody);
-    appended = 0;
     for (int i = 0; i < run.keyCount(); i++) {
       FlatKey key = run.key(i);
-      if (key.isWrite() && key.isAppended()) {
-        append(seqno, key);
+      if (key.addsToCounter()) {
+        window.writeCounter(term, seqno, key, key.total());
+        writer.replaceCounter(key, key.shape(), key.total(), key.priorCounter());
+      } else if (key.isWrite() && key.isAppended()) {
+        writer.append(key, key.shape(), key.written(counter), key.dateOffset());
       } else if (key.isWrite()) {
         write(seqno, key);
       }
@@ -148,10 +143,9 @@ final class OpenBatch {
     if (!run.requestKey().isAbsent()) {
       valueBytes.truncate(0);
       RequestRow.encode(envelope.role, envelope.fingerprint, verdict, body, seqno, valueBytes);
-      window.write(term, seqno, run.requestKey(), run.requestHash(), madeValue.set(valueBytes));
+      window.write(term, seqno, run.requestKey(), madeValue.set(valueBytes));
       if (body.length() > RequestRow.LONGEST_BODY) {
-        ByteSlice key = ByteSlice.of(RequestKeys.result(seqno));
-        window.write(term, seqno, key, StoredKey.hash(key), body);
+        window.write(term, seqno, new StoredKey(RequestKeys.result(seqno)), body.toArray());
       }
     }
     return seqno;
@@ -187,30 +181,16 @@ final class OpenBatch {
     return new StoredKey(Space.of(LedgerTime.TABLE).key(key));
   }
 
-  /** Stamps and dates copies, since a run's bytes may be shared with their sender. */
-  private void append(long seqno, FlatKey row) {
-    keyBytes.truncate(0);
-    ByteSlice key = madeKey.set(keyBytes.put(row.key()));
-    Stamp.put(key.array(), key.length() - Stamp.BYTES, seqno, appended++);
-    ByteSlice value = row.written(counter);
-    if (row.dateOffset() != KeyAccess.UNDATED) {
-      valueBytes.truncate(0);
-      value = madeValue.set(valueBytes.put(value));
-      LedgerTime.writeDate(value.array(), row.dateOffset(), dateMillis);
-    }
-    writer.insert(key, row.shape(), value);
-  }
-
   private void write(long seqno, FlatKey write) {
     ByteSlice value = write.written(counter);
     if (value.isAbsent() && write.isPriorKnown() && write.prior().isAbsent()) {
       return; // Deleting an absent key changes nothing.
     }
-    window.write(term, seqno, write.key(), write.hash(), write.place(), value);
+    window.write(term, seqno, write, value);
     if (write.isPriorKnown()) {
-      writer.replace(write.key(), write.shape(), value, write.prior());
+      writer.replace(write, write.shape(), value, write.prior());
     } else {
-      writer.write(write.key(), write.shape(), value);
+      writer.write(write, write.shape(), value);
     }
   }
 }

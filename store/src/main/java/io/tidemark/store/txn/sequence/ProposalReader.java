@@ -30,7 +30,9 @@ final class ProposalReader<T> {
     this.writes = writes;
     this.preparer = preparer;
     this.head = head;
-    this.in = new ByteReader(writes.flat());
+    this.in =
+        new ByteReader()
+            .reset(writes.flat().array(), writes.flat().offset(), writes.flat().length());
   }
 
   Sender<T> sender() {
@@ -55,7 +57,7 @@ final class ProposalReader<T> {
       runLength = WriteCodec.skipRun(in);
       request = runLength == WriteCodec.NOT_A_RUN ? readRequest() : null;
     } catch (RuntimeException malformed) {
-      in.reset(writes.flat(), 0, 0); // Nothing tells where the later writes begin.
+      in.reset(in.array(), 0, 0); // Nothing tells where the later writes begin.
       sender().returned(index, Setback.FOREIGN);
       return false;
     }
@@ -86,7 +88,7 @@ final class ProposalReader<T> {
   }
 
   private @Nullable Setback open(FlatRun run, int offset, int length) {
-    if (!run.tryOpen(writes.flat(), offset, length, preparer.code())
+    if (!run.tryOpen(in.array(), offset, length, preparer.code())
         || Math.abs(run.envelope().millis - writes.arrivedMillis())
             > SequencerTime.TOLERANCE_MILLIS) {
       return Setback.FOREIGN;

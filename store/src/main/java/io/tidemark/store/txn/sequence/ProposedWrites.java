@@ -1,6 +1,7 @@
 package io.tidemark.store.txn.sequence;
 
 import io.tidemark.api.Principal;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 
@@ -12,8 +13,11 @@ import io.tidemark.store.txn.Result;
  * @param arrivedMillis this node's wall clock when they came
  * @param <T> the token of a write that has to wait, or does not end as it was proposed
  */
-@SuppressWarnings("ArrayRecordComponent") // Shared uncopied, and never compared.
-public record ProposedWrites<T>(byte[] flat, int count, long arrivedMillis, Sender<T> sender) {
+public record ProposedWrites<T>(ByteSlice flat, int count, long arrivedMillis, Sender<T> sender) {
+  /** For writes that fill an array. */
+  public ProposedWrites(byte[] flat, int count, long arrivedMillis, Sender<T> sender) {
+    this(ByteSlice.of(flat), count, arrivedMillis, sender);
+  }
 
   /** Why a write goes back to its sender without effect. */
   public enum Setback {

@@ -65,7 +65,7 @@ final class RangeCheck {
   void spoilWritesOf(FlatRun run) {
     run.keys()
         .filter(FlatKey::isWrite)
-        .map(write -> write.key().toArray())
+        .map(FlatKey::toArray)
         .filter(union::contains)
         .forEach(key -> hits.put(key, Long.MAX_VALUE));
   }

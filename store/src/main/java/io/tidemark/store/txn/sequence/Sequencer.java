@@ -466,7 +466,7 @@ public final class Sequencer<T> {
   private @Nullable Outcome duplicateOf(Contender<T> contender) {
     FlatRun run = contender.run;
     if (run.requestKey().isAbsent()
-        || !window.findAbove(run.requestKey(), run.requestHash(), run.seqno(), requestRow)) {
+        || !window.findAbove(run.requestKey(), run.requestKey().hash(), run.seqno(), requestRow)) {
       return null;
     }
     requestRow.setAbsent();
@@ -575,7 +575,7 @@ public final class Sequencer<T> {
     Versioned newer = window.findAbove(stale, run.seqno());
     ByteSlice key = ByteSlice.of(stale.bytes());
     return (newer != null && WindowView.valueOf(newer) != null)
-        || run.keys().anyMatch(each -> each.key().matches(key) && !each.isCurrent());
+        || run.keys().anyMatch(each -> each.matches(key) && !each.isCurrent());
   }
 
   private void hold(Prepared<T> prepared, Outcome outcome) {

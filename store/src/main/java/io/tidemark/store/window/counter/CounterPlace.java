@@ -1,6 +1,5 @@
 package io.tidemark.store.window.counter;
 
-import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.KeyHash;
 
@@ -19,14 +18,14 @@ public final class CounterPlace {
 
   private CounterPlace() {}
 
-  public static long of(ByteSlice key) {
-    return of(key.array(), key.offset(), key.length());
-  }
-
   public static long of(byte[] array, int offset, int length) {
     return array[offset] == Family.SMALL.code() && length <= LONGEST_KEY
-        ? KeyHash.unseeded(array, offset, length) | 1L << Integer.SIZE
+        ? of(KeyHash.unseeded(array, offset, length))
         : NONE;
+  }
+
+  static long of(long unseededHash) {
+    return unseededHash | 1L << Integer.SIZE;
   }
 
   /** Its slot among so many, which are a power of two. */

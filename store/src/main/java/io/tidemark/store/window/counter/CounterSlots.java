@@ -1,9 +1,6 @@
 package io.tidemark.store.window.counter;
 
-import io.tidemark.store.data.ByteSlice;
-import io.tidemark.store.data.ByteWriter;
-import io.tidemark.store.data.VersionSlice;
-import io.tidemark.store.data.Words;
+import io.tidemark.store.data.CounterVersion;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -17,28 +14,34 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CounterSlots {
   private static final int SLOT_BYTES = 64;
-  private static final int VALUE = 0;
-  private static final int SEQNO = 8;
+  private static final int SLOT_WORDS = SLOT_BYTES / Long.BYTES;
+
+  // A slot's words. The key's are those of a PlacedKey.
+  private static final int NUMBER = 0;
+  private static final int SEQNO = 1;
+  private static final int FIRST = 2;
+  private static final int SECOND = 3;
+  private static final int SECOND_LAST = 4;
+  private static final int LAST = 5;
+  private static final int MIDDLE = 6;
 
   /** Zero in a free slot. */
-  private static final int KEY_LENGTH = 16;
+  private static final int MIDDLE_AND_LENGTH = 7;
 
-  private static final int KEY = SLOT_BYTES - CounterPlace.LONGEST_KEY;
-
-  /** On a node, a large array begins a cache line and its header takes 12 bytes. */
-  private static final int FIRST_SLOT = SLOT_BYTES - 12;
+  /** A large array begins a cache line, and its header takes two words. */
+  private static final int FIRST_SLOT = SLOT_WORDS - 2;
 
   private static final int CHUNK_SLOTS = 1 << CounterPlace.CHUNK_BITS;
 
   private final int slots;
-  private final byte[] @Nullable [] chunks;
+  private final long[] @Nullable [] chunks;
   private boolean isEmpty = true;
   private long term;
 
   /** At most so many, which are a power of two. */
   public CounterSlots(int slots) {
     this.slots = slots;
-    this.chunks = new byte[Math.ceilDiv(slots, CHUNK_SLOTS)][];
+    this.chunks = new long[Math.ceilDiv(slots, CHUNK_SLOTS)][];
   }
 
   /** The most slots that fit in so much memory. */
@@ -47,66 +50,64 @@ public final class CounterSlots {
   }
 
   /**
-   * Takes a key's newest write, which need not be a counter.
+   * Takes a counter's newest write.
    *
    * @param mayGrow whether to take memory for its slot if that has none yet
    * @return whether the key has only now got the slot
    */
-  public boolean write(
-      long newTerm, long seqno, ByteSlice key, long place, ByteSlice value, boolean mayGrow) {
-    if (newTerm != term) {
-      clear();
-      term = newTerm;
-    }
-    byte[] chunk = chunkOf(place);
+  public boolean write(long seqno, PlacedKey key, long number, boolean mayGrow) {
+    long[] chunk = chunkOf(key.place());
     if (chunk == null) {
-      if (!mayGrow) {
-        return false;
-      }
-      chunk = grow(place);
+      return mayGrow && writeInNewChunk(seqno, key, number);
     }
-    int at = offsetOf(place);
-    boolean isHeld = holds(chunk, at, key);
-    if (value.length() != Long.BYTES) {
-      if (isHeld) {
-        chunk[at + KEY_LENGTH] = 0;
-      }
+    int at = offsetOf(key.place());
+    chunk[at + NUMBER] = number;
+    chunk[at + SEQNO] = seqno;
+    if (holds(chunk, at, key)) {
       return false;
     }
-    ByteWriter.LONG.set(chunk, at + VALUE, value.asLong());
-    ByteWriter.LONG.set(chunk, at + SEQNO, seqno);
-    if (!isHeld) {
-      chunk[at + KEY_LENGTH] = (byte) key.length();
-      System.arraycopy(key.array(), key.offset(), chunk, at + KEY, key.length());
-    }
-    return !isHeld;
+    take(chunk, at, key);
+    return true;
   }
 
-  /**
-   * Points {@code into} at the key's newest write, and returns false if no slot has that.
-   *
-   * @param room eight bytes for the value, since another key may take the slot at any write
-   */
-  public boolean find(ByteSlice key, long place, byte[] room, VersionSlice into) {
-    byte[] chunk = chunkOf(place);
-    int at = offsetOf(place);
+  /** Takes note that the key now holds something other than a counter, or nothing. */
+  public void forget(PlacedKey key) {
+    long[] chunk = chunkOf(key.place());
+    int at = offsetOf(key.place());
+    if (chunk != null && holds(chunk, at, key)) {
+      chunk[at + MIDDLE_AND_LENGTH] = 0;
+    }
+  }
+
+  /** Copies the newest write of a key that has a place, and returns false if no slot has that. */
+  public boolean find(PlacedKey key, CounterVersion into) {
+    long[] chunk = chunkOf(key.place());
+    int at = offsetOf(key.place());
     if (chunk == null || !holds(chunk, at, key)) {
       return false;
     }
-    ByteWriter.LONG.set(room, 0, (long) ByteWriter.LONG.get(chunk, at + VALUE));
-    into.set(room, 0, Long.BYTES);
-    into.setVersion(term, (long) ByteWriter.LONG.get(chunk, at + SEQNO));
+    into.term = term;
+    into.seqno = chunk[at + SEQNO];
+    into.number = chunk[at + NUMBER];
     return true;
   }
 
   /** Starts loading these slots, and returns a number to be kept so that the compiler does. */
   public int prefetch(long[] places, int count) {
-    int sum = 0;
+    long sum = 0;
     for (int i = 0; i < count; i++) {
-      byte[] chunk = chunkOf(places[i]);
-      sum += chunk == null ? 0 : chunk[offsetOf(places[i]) + KEY_LENGTH];
+      long[] chunk = chunkOf(places[i]);
+      sum += chunk == null ? 0 : chunk[offsetOf(places[i])];
     }
-    return sum;
+    return (int) sum;
+  }
+
+  /** Call it before each write. */
+  public void enter(long writersTerm) {
+    if (writersTerm != term) {
+      clear();
+      term = writersTerm;
+    }
   }
 
   /** Forgets every counter, and lets go of the memory. */
@@ -117,23 +118,37 @@ public final class CounterSlots {
     }
   }
 
-  private byte[] grow(long place) {
-    byte[] chunk = new byte[FIRST_SLOT + Math.min(slots, CHUNK_SLOTS) * SLOT_BYTES];
-    chunks[CounterPlace.slot(place, slots) / CHUNK_SLOTS] = chunk;
+  private boolean writeInNewChunk(long seqno, PlacedKey key, long number) {
+    chunks[CounterPlace.slot(key.place(), slots) / CHUNK_SLOTS] =
+        new long[FIRST_SLOT + Math.min(slots, CHUNK_SLOTS) * SLOT_WORDS];
     isEmpty = false;
-    return chunk;
+    return write(seqno, key, number, false);
   }
 
-  private byte @Nullable [] chunkOf(long place) {
+  private long @Nullable [] chunkOf(long place) {
     return chunks[CounterPlace.slot(place, slots) >>> CounterPlace.CHUNK_BITS];
   }
 
   private int offsetOf(long place) {
-    return FIRST_SLOT + (CounterPlace.slot(place, slots) & (CHUNK_SLOTS - 1)) * SLOT_BYTES;
+    return FIRST_SLOT + (CounterPlace.slot(place, slots) & (CHUNK_SLOTS - 1)) * SLOT_WORDS;
   }
 
-  private static boolean holds(byte[] chunk, int at, ByteSlice key) {
-    return chunk[at + KEY_LENGTH] == key.length()
-        && Words.areEqual(chunk, at + KEY, key.array(), key.offset(), key.length());
+  private static boolean holds(long[] chunk, int at, PlacedKey key) {
+    return ((chunk[at + MIDDLE_AND_LENGTH] ^ key.middleAndLength)
+            | (chunk[at + FIRST] ^ key.first)
+            | (chunk[at + SECOND] ^ key.second)
+            | (chunk[at + SECOND_LAST] ^ key.secondLast)
+            | (chunk[at + LAST] ^ key.last)
+            | (chunk[at + MIDDLE] ^ key.middle))
+        == 0;
+  }
+
+  private static void take(long[] chunk, int at, PlacedKey key) {
+    chunk[at + FIRST] = key.first;
+    chunk[at + SECOND] = key.second;
+    chunk[at + SECOND_LAST] = key.secondLast;
+    chunk[at + LAST] = key.last;
+    chunk[at + MIDDLE] = key.middle;
+    chunk[at + MIDDLE_AND_LENGTH] = key.middleAndLength;
   }
 }

@@ -18,6 +18,10 @@ public final class CounterTags {
 
   private final int slots;
   private final int writesPerChunk;
+
+  /** After so many writes in a term, all slots are open. */
+  private final long lastOpening;
+
   private final Writer writer = new Writer();
   private volatile short @Nullable [] tags;
 
@@ -34,6 +38,7 @@ public final class CounterTags {
   public CounterTags(int slots) {
     this.slots = slots;
     this.writesPerChunk = Math.ceilDiv(Math.min(slots, 1 << CounterPlace.CHUNK_BITS), 4);
+    this.lastOpening = (long) Math.ceilDiv(slots, 1 << CounterPlace.CHUNK_BITS) * writesPerChunk;
   }
 
   /**
@@ -54,11 +59,13 @@ public final class CounterTags {
     }
   }
 
-  /** Counts a counter's write, and returns whether its slot is open. */
+  /** Counts the write of a counter that has a place, and returns whether its slot is open. */
   public boolean opens(long place, long term) {
-    if (place == CounterPlace.NONE) {
-      return false;
-    }
+    Writer own = writer;
+    return (term == own.term && own.writes >= lastOpening) || countWrite(place, term);
+  }
+
+  private boolean countWrite(long place, long term) {
     Writer own = writer;
     own.writes = term == own.term ? own.writes + 1 : 1;
     own.term = term;

@@ -15,11 +15,10 @@ import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.data.ByteReader;
-import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.data.CounterVersion;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
-import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.engine.Engine;
@@ -38,7 +37,7 @@ import io.tidemark.store.txn.flat.RunBytes;
 import io.tidemark.store.window.StoredKey;
 import io.tidemark.store.window.Window;
 import io.tidemark.store.window.WindowLimits;
-import io.tidemark.store.window.counter.CounterPlace;
+import io.tidemark.store.window.counter.PlacedKey;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -126,9 +125,8 @@ class UnfetchedCountersTest {
   void aSlotOutlivesNeitherItsTermNorAReplacedState() {
     var window = new Window(TxId.ZERO, Pair.limits(1));
     var key = new StoredKey(SPACE.key(Bytes.utf8("a")));
-    var slice = ByteSlice.of(key.bytes());
     BooleanSupplier isKept =
-        () -> window.findCounter(slice, CounterPlace.of(slice), new byte[8], new VersionSlice());
+        () -> window.findCounter(PlacedKey.of(key.bytes()), new CounterVersion());
 
     window.write(1, 1, key, new byte[8]);
     assertThat(isKept.getAsBoolean()).isTrue();
@@ -192,7 +190,7 @@ class UnfetchedCountersTest {
             .open(new RunBytes(run.array()))
             .keys()
             .filter(FlatKey::isUnfetchedCounter)
-            .map(key -> Space.userKey(key.key().toArray()).asUtf8())
+            .map(key -> Space.userKey(key.toArray()).asUtf8())
             .toList()
         : List.of();
   }
