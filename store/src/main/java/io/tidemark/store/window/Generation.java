@@ -95,6 +95,8 @@ final class Generation {
     int count;
 
     int room;
+
+    @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetch.
     int sink;
   }
 
