@@ -6,7 +6,6 @@ import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
-import io.tidemark.store.data.CounterVersion;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.Stamp;

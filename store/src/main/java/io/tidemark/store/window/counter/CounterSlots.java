@@ -1,6 +1,6 @@
 package io.tidemark.store.window.counter;
 
-import io.tidemark.store.data.CounterVersion;
+import io.tidemark.store.data.batch.CounterVersion;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -2,8 +2,8 @@ package io.tidemark.store.window.counter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.store.data.CounterVersion;
 import io.tidemark.store.data.Family;
+import io.tidemark.store.data.batch.CounterVersion;
 import io.tidemark.store.window.StoredKey;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -1,4 +1,6 @@
-package io.tidemark.store.data;
+package io.tidemark.store.data.batch;
+
+import io.tidemark.store.data.VersionSlice;
 
 /** One write of a counter, as numbers. It is filled in anew for each use. */
 public final class CounterVersion {
