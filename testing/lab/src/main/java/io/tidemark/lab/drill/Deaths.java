@@ -39,6 +39,11 @@ final class Deaths {
     return restarted;
   }
 
+  /** Whether the node has answered a call since that time. */
+  boolean hasAnsweredSince(String node, long sinceNanos) {
+    return answeredNanos.getOrDefault(node, -1L) >= sinceNanos;
+  }
+
   private boolean isYoungerThanItsLastAnswer(NodeStatus status, long nowNanos) {
     long millis = (nowNanos - answeredNanos.getOrDefault(status.getNode(), 0L)) / 1_000_000;
     return status.getCounters().getUptimeMs() < millis * LEAST_CLOCK_RATE;

@@ -145,10 +145,21 @@ final class DesignSize {
     }
   }
 
+  /**
+   * It asks until the excused have answered, or their restart would count against the next fault.
+   */
   private void requireNoDeaths(List<String> excused) {
-    deaths.takeRestarted().stream()
-        .filter(node -> !excused.contains(node))
-        .forEach(node -> trial.fail(node + " has died, and was started again"));
+    long since = trial.history.now();
+    Await.until(
+        excused + " to answer",
+        PATIENCE,
+        () -> {
+          deaths.takeRestarted().stream()
+              .filter(node -> !excused.contains(node))
+              .forEach(node -> trial.fail(node + " has died, and was started again"));
+          return !trial.isClean()
+              || excused.stream().allMatch(node -> deaths.hasAnsweredSince(node, since));
+        });
   }
 
   private static double seconds(long nanos) {
