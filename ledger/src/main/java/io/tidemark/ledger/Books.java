@@ -29,6 +29,7 @@ public final class Books {
           Tables.POSITIONS,
           Tables.CLOSED_POSITIONS,
           Tables.CYCLES,
+          Tables.RULES,
           Tables.CREDIT,
           Tables.HOLDS,
           Tables.HELD,
@@ -134,7 +135,13 @@ public final class Books {
       cycles.addRow(
           key, value, (position, gain) -> book(Bytes.utf8(position)).gainedInCycles += gain);
     } else if (table.equals(Tables.CLOSED_POSITIONS)) {
-      book(key).closedPosition = value.asLong();
+      if (Closing.movedPositionOf(key) == null) {
+        book(key).closedPosition = value.asLong();
+      }
+    } else if (table.equals(Tables.RULES)) {
+      if (key.equals(Closing.KEY)) {
+        cycles.leaveOut(Closing.decode(value).cycle());
+      }
     } else if (table.equals(Tables.HOLDS)) {
       Hold hold = Hold.decode(key, value);
       addHeld(Keys.balance(hold.from(), hold.currency()), -hold.amount());

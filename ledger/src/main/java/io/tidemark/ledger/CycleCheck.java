@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The part of {@link Books} that checks each cycle. A cycle keeps a few sums of amounts, each
@@ -25,6 +26,7 @@ final class CycleCheck {
 
   private long firstWithEntries;
   private boolean hasPages;
+  private @Nullable String unfinished;
 
   /** What one cycle's rows add up to. */
   private static final class Sums {
@@ -32,6 +34,7 @@ final class CycleCheck {
     final Map<String, Long> leftOver = new HashMap<>();
 
     String previous = "";
+    boolean hasPages;
     long gains;
     long atClose;
   }
@@ -57,12 +60,18 @@ final class CycleCheck {
     firstWithEntries = last.seqno();
   }
 
+  /** The last cycle is {@link Closing}, so some of its pages are missing. */
+  void leaveOut(String cycle) {
+    unfinished = cycle;
+  }
+
   /** Takes a row of {@link Tables#CYCLES}, and hands on each position's gain. */
   void addRow(Bytes key, Bytes value, ObjLongConsumer<String> gains) {
     Sums sums = byName.computeIfAbsent(CyclePage.cycleOf(key), absent -> new Sums());
     Map<String, Long> inRow = new HashMap<>();
     if (CyclePage.isKey(key)) {
       hasPages = true;
+      sums.hasPages = true;
       for (CyclePage.Line line : CyclePage.decode(value).lines()) {
         inRow.put(line.position(), line.gain());
         sums.atClose += Books.weight(line.position()) * line.atClose();
@@ -102,9 +111,11 @@ final class CycleCheck {
 
   List<String> faults() {
     List<String> faults = new ArrayList<>();
-    Map<String, Sums> last = new TreeMap<>(byName);
+    Map<String, Sums> whole = new TreeMap<>(byName);
+    whole.keySet().removeIf(name -> name.equals(unfinished));
+    Map<String, Sums> last = new TreeMap<>(whole);
     long allGains = 0;
-    for (Map.Entry<String, Sums> cycle : byName.entrySet()) {
+    for (Map.Entry<String, Sums> cycle : whole.entrySet()) {
       new TreeMap<>(cycle.getValue().leftOver)
           .forEach(
               (currency, sum) ->
@@ -115,7 +126,8 @@ final class CycleCheck {
       allGains += cycle.getValue().gains;
     }
     for (Map.Entry<String, Sums> cycle : last.entrySet()) {
-      if (hasPages && cycle.getValue().atClose != allGains) {
+      boolean isPaged = unfinished == null ? hasPages : cycle.getValue().hasPages;
+      if (isPaged && cycle.getValue().atClose != allGains) {
         faults.add("the cycles do not add up to the positions at the close of " + cycle.getKey());
       }
     }
@@ -124,7 +136,9 @@ final class CycleCheck {
       List<String> cycles = span.getValue().cycles;
       long gains =
           cycles.stream().mapToLong(name -> byName.getOrDefault(name, new Sums()).gains).sum();
-      if (after >= firstWithEntries && gains != span.getValue().entries) {
+      if (after >= firstWithEntries
+          && !cycles.contains(unfinished)
+          && gains != span.getValue().entries) {
         faults.add(
             "the gains of cycle %s differ from the payments and nettings in its statements"
                 .formatted(String.join(" and ", cycles)));

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.procedure.Bound;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,7 +25,16 @@ public record CyclePage(List<Line> lines) {
    * @param position {@code BANK/CURRENCY}
    * @param atClose its value when the cycle closed
    */
-  public record Line(String position, long gain, long atClose) {}
+  public record Line(String position, long gain, long atClose) {
+    /** Each position fits in 64 bits, but its swing in one cycle may not, and then wraps around. */
+    long exactGain() {
+      try {
+        return Math.subtractExact(atClose, atClose - gain);
+      } catch (ArithmeticException tooLarge) {
+        throw Bound.OVERFLOW;
+      }
+    }
+  }
 
   /** Whether this key of {@link Tables#CYCLES} is a page's, and not a cycle's own. */
   public static boolean isKey(Bytes key) {
@@ -40,9 +50,9 @@ public record CyclePage(List<Line> lines) {
     return KeyRange.prefix(key(cycle, ""));
   }
 
-  /** The cycle's pages, from the only one that can have the bank. */
-  static KeyRange fromBank(String cycle, String bank) {
-    return new KeyRange(key(cycle, bank + '/'), allOf(cycle).to());
+  /** The cycle's pages, from the only one that can have a position. */
+  static KeyRange from(String cycle, Bytes position) {
+    return new KeyRange(key(cycle, "").concat(position), allOf(cycle).to());
   }
 
   /** Cuts lines, which are in the order of their positions, into pages. */

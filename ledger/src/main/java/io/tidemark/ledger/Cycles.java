@@ -116,10 +116,26 @@ public final class Cycles {
     if (tx.get(Tables.CYCLES, key) != null) {
       throw Declines.CYCLE_CLOSED;
     }
+    if (Closing.in(tx) != null) {
+      throw TidemarkException.unavailable(
+          "the last cycle's gains are still being stored, by calls of " + Ledger.FINISH_CLOSE);
+    }
     String previous = lastClosed(tx);
     CycleGains.store(tx, close.cycle(), previous);
     tx.put(Tables.LAST_CYCLE, LAST, new Encoder().finish(close.cycle()));
     Rules.reopenAtClose(tx);
+  }
+
+  /** Takes the next step of a cycle's {@link Closing}. */
+  static void finishClose(Transaction tx, Close close) {
+    if (!tx.isSweep()) {
+      Access.requireRunsNetwork(tx, "store a cycle's gains");
+    }
+    Closing closing = Closing.in(tx);
+    if (closing == null || !closing.cycle().equals(close.cycle())) {
+      throw Declines.NO_SUCH_CYCLE;
+    }
+    CycleGains.storeMore(tx, closing);
   }
 
   /**

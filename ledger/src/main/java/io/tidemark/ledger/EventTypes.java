@@ -35,7 +35,9 @@ final class EventTypes {
           EventType.of(Limited.TYPE, Tables.CREDIT, EventTypes::limited),
           EventType.of(Frozen.TYPE, Tables.FROZEN, EventTypes::frozen),
           EventType.of(RulesSet.TYPE, Tables.RULES, EventTypes::rulesSet)
-              .shownBy((caller, key, state) -> true, RowChange::key),
+              .shownBy(
+                  (caller, key, state) -> true,
+                  row -> row.key().equals(Closing.KEY) ? null : row.key()),
           // The event leaves out the banks' gains, which are what a cycle's row must keep secret.
           EventType.of(Closed.TYPE, Tables.CYCLES, EventTypes::closed)
               .shownBy(

@@ -46,6 +46,9 @@ public final class Ledger implements Application {
   /** Takes {@link Release}. The leader calls it for each hold whose time has run out. */
   public static final String LAPSE = "ledger.lapse";
 
+  /** Takes {@link Close}. The leader calls it while that cycle is {@link Closing}. */
+  public static final String FINISH_CLOSE = "ledger.finish_close";
+
   /** Reads only: takes {@link Netting} and returns {@link Netting.Check}. */
   public static final String CHECK_NET = "ledger.check_net";
 
@@ -142,7 +145,7 @@ public final class Ledger implements Application {
 
   @Override
   public List<Sweep> sweeps() {
-    return Holds.sweeps();
+    return Stream.concat(Holds.sweeps().stream(), Stream.of(Closing.sweep())).toList();
   }
 
   /** A netting has its own rows in the record, and there may be thousands a second. */
@@ -198,6 +201,7 @@ public final class Ledger implements Application {
             Procedure.query(NETTINGS, Queries.OfParty.class, Queries::nettings),
             Procedure.query(BANKS, Queries.All.class, (tx, all) -> Queries.banks(tx)),
             write(LAPSE, Release.class, Holds::lapse),
+            write(FINISH_CLOSE, Close.class, Cycles::finishClose),
             Procedure.query(CHECK_NET, Netting.class, NettingTrial::check),
             Procedure.query(STATEMENT, Statements.Query.class, Statements::page),
             Procedure.query(ENDED_HOLDS, Queries.OfPair.class, Queries::endedHolds),

@@ -61,8 +61,9 @@ final class Settlement {
     Banks.requireMayPay(tx, payer);
     Banks.requireMayBePaid(tx, payee);
     if (!payer.equals(payee)) {
-      addPosition(tx, payer, paid.currency(), -paid.amount());
-      addPosition(tx, payee, paid.currency(), paid.amount());
+      Closing closing = Closing.in(tx);
+      addPosition(tx, closing, payer, paid.currency(), -paid.amount());
+      addPosition(tx, closing, payee, paid.currency(), paid.amount());
     }
     Origin.append(tx, Tables.PAYMENTS, Keys.payments(payer, payee), Payment.encode(tx, paid, hold));
   }
@@ -112,6 +113,7 @@ final class Settlement {
     for (Netting.Leg leg : netting.legs()) {
       shares.computeIfAbsent(Keys.bankOf(leg.account()), absent -> new ArrayList<>()).add(leg);
     }
+    Closing closing = Closing.in(tx);
     shares.forEach(
         (party, legs) -> {
           long net = 0;
@@ -119,7 +121,7 @@ final class Settlement {
             net += leg.amount();
           }
           if (net != 0) {
-            addPosition(tx, party, netting.currency(), net);
+            addPosition(tx, closing, party, netting.currency(), net);
           }
           boolean told = party.equals(sender) || !Access.actsForNetwork(tx);
           NettingShare.append(tx, party, netting, legs, told ? netting.message() : null);
@@ -172,7 +174,11 @@ final class Settlement {
         .mustExist(Declines.NO_SUCH_ACCOUNT);
   }
 
-  private static void addPosition(Transaction tx, String bank, String currency, long delta) {
+  private static void addPosition(
+      Transaction tx, @Nullable Closing closing, String bank, String currency, long delta) {
     tx.add(Tables.POSITIONS, Keys.position(bank, currency), delta, Bound.NONE);
+    if (closing != null) {
+      closing.noteMove(tx, bank, currency, delta);
+    }
   }
 }

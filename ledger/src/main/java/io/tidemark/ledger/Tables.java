@@ -79,7 +79,10 @@ public final class Tables {
   /** {@code BANK/}, for each bank that is frozen. */
   public static final Table FROZEN = Table.settings("l.frozen").readableBy(Access.BANK_OR_OPERATOR);
 
-  /** The {@link Rules}, in one row that is absent while there are none. Members query them. */
+  /**
+   * The {@link Rules}, in one row that is absent while there are none. Members query them. Another
+   * row is there during a {@link Closing}.
+   */
   public static final Table RULES =
       Table.settings("l.rules").readableBy((caller, key, state) -> Access.runsNetwork(caller));
 
@@ -97,7 +100,7 @@ public final class Tables {
 
   /**
    * {@code BANK/CURRENCY} to a counter: the position when the last cycle closed. It is empty once
-   * cycles have {@link CyclePage}s, which hold that instead.
+   * cycles have {@link CyclePage}s, which hold that instead, except during a {@link Closing}.
    */
   public static final Table CLOSED_POSITIONS =
       Table.of("l.po-closed", Layout.SMALL).readableBy(Access.BANK_OR_OPERATOR);
@@ -122,7 +125,10 @@ public final class Tables {
           entry(GRANTS, (key, value) -> word(value)),
           entry(CREDIT, (key, value) -> Credit.decode(value)),
           entry(FROZEN, (key, value) -> word(value)),
-          entry(RULES, (key, value) -> Rules.decode(value)),
+          entry(
+              RULES,
+              (key, value) ->
+                  key.equals(Closing.KEY) ? Closing.decode(value) : Rules.decode(value)),
           entry(
               CYCLES,
               (key, value) -> CyclePage.isKey(key) ? CyclePage.decode(value) : Cycle.decode(value)),

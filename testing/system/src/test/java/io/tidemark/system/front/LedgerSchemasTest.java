@@ -64,8 +64,8 @@ class LedgerSchemasTest {
       String name = procedure.name();
       String path = (procedure.isQuery() ? "/v1/query/" : "/v1/call/") + name;
       JsonNode operation = description.get("paths").path(path).path("post");
-      // Only the leader has a use for ledger.lapse.
-      if (!procedure.arguments().equals(Queries.All.class) && !name.equals(Ledger.LAPSE)) {
+      boolean isLeaders = name.equals(Ledger.LAPSE) || name.equals(Ledger.FINISH_CLOSE);
+      if (!procedure.arguments().equals(Queries.All.class) && !isLeaders) {
         JavaType arguments = Json.MAPPER.constructType(procedure.arguments());
         JsonNode schema = resolve(operation.at("/requestBody" + SCHEMA));
         assertDescribes(schema, arguments, name);

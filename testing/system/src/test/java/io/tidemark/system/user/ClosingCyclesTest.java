@@ -3,12 +3,15 @@ package io.tidemark.system.user;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.Row;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
+import io.tidemark.api.procedure.Sweep;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.ledger.Books;
@@ -18,6 +21,8 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Liquidity;
 import io.tidemark.ledger.Netting;
 import io.tidemark.ledger.Open;
+import io.tidemark.ledger.Tables;
+import io.tidemark.ledger.Transfer;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.embedded.EmbeddedStore;
 import java.util.List;
@@ -92,9 +97,82 @@ class ClosingCyclesTest {
     store.call(OPERATOR, Ledger.NET, netting(banks, "QAA", 300));
     store.call(OPERATOR, Ledger.CLOSE, new Close("large"));
     store.call(OPERATOR, Ledger.NET, netting(banks, "QBZ", 4_000));
+    finishClose("large", 2);
     store.call(OPERATOR, Ledger.CLOSE, new Close("larger"));
     store.call(OPERATOR, Ledger.NET, netting(banks, "QAA", 50_000));
 
+    assertLargeCycles(banks);
+    finishClose("larger", 2);
+    assertLargeCycles(banks);
+    try (Snapshot state = store.snapshot()) {
+      assertThat(state.scan(Tables.CLOSED_POSITIONS, KeyRange.ALL, 1)).isEmpty();
+    }
+  }
+
+  @Test
+  void paymentsBetweenTheStepsOfAClosingChangeNoAnswerAboutItsCycle() {
+    int banks = 2_000;
+    store.finishUpgrade();
+    for (char letter = 'A'; letter <= 'U'; letter++) {
+      open(banks, "QB" + letter);
+      store.call(OPERATOR, Ledger.NET, netting(banks, "QB" + letter, 20));
+    }
+    open(banks, "NEW");
+    store.call(OPERATOR, Ledger.CLOSE, new Close("monday"));
+    // The steps end before banks 952 and 1,904, or a little sooner once they have a new currency.
+    List<Integer> asking = List.of(0, 951, 952, 1_850, 1_860, 1_870, 1_903, 1_904, banks - 1);
+    List<Cycles.Closed> closed = asking.stream().map(this::mondayAsSeenBy).toList();
+    assertThat(closed.getLast().positions().get(bank(banks - 1)))
+        .hasSize(21)
+        .containsEntry("QBU", -20L);
+
+    for (int step = 0; step < 2; step++) {
+      assertThatThrownBy(() -> store.call(OPERATOR, Ledger.CLOSE, new Close("tuesday")))
+          .hasMessageContaining("still being stored");
+      store.call(OPERATOR, Ledger.NET, netting(banks, "NEW", 3));
+      var paid = new Transfer(bank(banks - 1) + "/QBA", bank(0) + "/QBA", 5, "QBA", null, null);
+      store.call(new Principal(bank(banks - 1), Role.MEMBER), Ledger.TRANSFER, paid);
+      assertThat(faults()).isEmpty();
+      store.call(OPERATOR, Ledger.FINISH_CLOSE, new Close("monday"));
+
+      assertThat(asking.stream().map(this::mondayAsSeenBy)).isEqualTo(closed);
+    }
+    store.call(OPERATOR, Ledger.CLOSE, new Close("tuesday"));
+    finishClose("tuesday", 2);
+
+    assertThat(gains("tuesday", banks - 1))
+        .contains(Map.entry("NEW", -6L), Map.entry("QBA", -10L), Map.entry("QBB", 0L));
+    assertThat(faults()).isEmpty();
+  }
+
+  private Cycles.Closed mondayAsSeenBy(int bank) {
+    var member = new Principal(bank(bank), Role.MEMBER);
+    Bytes all = store.call(member, Ledger.CYCLE, new Cycles.Query("monday", null)).result().json();
+    assertThat(Json.read(all, Cycles.Closed.class).positions())
+        .isEqualTo(Map.of(bank(bank), gains("monday", bank)));
+    return Json.read(all, Cycles.Closed.class);
+  }
+
+  /** Does what the leader's sweep does. */
+  private void finishClose(String cycle, int steps) {
+    Sweep sweep = new Ledger().sweeps().getLast();
+    for (int step = 0; step <= steps; step++) {
+      List<Row> due;
+      try (Snapshot state = store.snapshot()) {
+        due =
+            state.scan(sweep.table(), KeyRange.ALL, 10).stream()
+                .filter(row -> sweep.due().at(row) != null)
+                .toList();
+      }
+      assertThat(due).hasSize(step < steps ? 1 : 0);
+      for (Row row : due) {
+        assertThat(sweep.arguments().apply(row)).isEqualTo(new Close(cycle));
+        store.call(OPERATOR, sweep.procedure(), sweep.arguments().apply(row));
+      }
+    }
+  }
+
+  private void assertLargeCycles(int banks) {
     assertThat(gains("small", 0)).isEqualTo(Map.of("QAA", 1L));
     for (int bank : List.of(0, 18, 1_000, banks - 2)) {
       assertThat(gains("large", bank)).hasSize(27).contains(Map.entry("QAA", 300L));
