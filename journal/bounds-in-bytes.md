@@ -41,15 +41,15 @@ The main code of `store`, `replica`, `server`, `consensus` and `log` was searche
 
 Counts of keys alone, as in `ForgottenPayments` and `Contention`, are bounded by the 1 KiB of a key.
 
-### Still open
+### Mended later
 
-| Where | Why it may matter |
-| --- | --- |
-| `LoggedEvent` makes up to 256 events ahead | Their rows lie in one span, but the application chooses an event's size |
-| `ReadWriteSet` fetches 64 deferred keys at once | Up to 64 MiB, which is a transaction's limit, on each executor |
-| One transaction's postings | An indexer may post any number for a row, and a run ends only between transactions |
-| The record's unfinished files | About 30 MB each until a flush, whatever the heap |
-| Each feed with `from_archive` has a cache of its own | 64 MiB each. Only those who read everything may open one |
+| Where | What could grow | Now |
+| --- | --- | --- |
+| `LoggedEvent` | We suspected the 256 events that are made ahead, but that call also ends after 2 ms. The real gap was that each event's JSON stayed as long as its span, which is weighed by its rows | An event of over 1 KiB and four times its row is made anew for each reader |
+| `ReadWriteSet`'s deferred keys | 64 values at once, so a run could hold twice its limit of 64 MiB | It fetches no more than could fit, and so passes the limit by one value |
+| One transaction's postings | 100,000 for each of 50,000 rows | 48 MiB. Beyond that the index closes, and queries read the rows. A run's format cannot end inside a transaction |
+| The record's unfinished files | About 30 MB each until a flush | Their indexes count towards the next flush, at a 64th of the heap |
+| Feeds with `from_archive` | A cache of 64 MiB each | They share the node's one cache, where each finds only what it has fetched itself |
 
 ## The largest transactions under a small heap
 
