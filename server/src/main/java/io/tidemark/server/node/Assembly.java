@@ -448,6 +448,7 @@ final class Assembly implements AutoCloseable {
     members = replica.membership();
     if (!isOnlyRelease && replica.consensus().isOnlyRelease()) {
       isOnlyRelease = true;
+      storage.engine().useNewestFormat();
     }
   }
 

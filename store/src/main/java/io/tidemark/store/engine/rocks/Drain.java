@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -153,7 +154,8 @@ final class Drain implements AutoCloseable {
       for (TableWrites table : withHistory) {
         List<Integer> keys = table.keysWithUnknownPriors();
         for (int done = 0; done < keys.size() && buffer.bytes() <= limit; ) {
-          for (Versioned prior : readSome(table, keys.subList(done, keys.size()), before)) {
+          for (Versioned prior :
+              readSome(table, keys.subList(done, keys.size()), before::getPrior)) {
             int key = keys.get(done++);
             if (prior != null && buffer.bytes() <= limit) {
               rows.setPrior(table, key, prior);
@@ -203,7 +205,9 @@ final class Drain implements AutoCloseable {
         Versioned prior = null;
         if (table.isPriorUnknown(key)) {
           if (!read.hasNext()) {
-            read = readSome(table, unknown.subList(done, unknown.size()), before).iterator();
+            read =
+                readSome(table, unknown.subList(done, unknown.size()), before::getReplaced)
+                    .iterator();
           }
           prior = read.next();
           done++;
@@ -217,8 +221,8 @@ final class Drain implements AutoCloseable {
     }
 
     private List<@Nullable Versioned> readSome(
-        TableWrites table, List<Integer> keys, ReadState before) {
-      return priors.readSome(Lists.transform(keys, table::copyKey), before::getReplaced);
+        TableWrites table, List<Integer> keys, Function<byte[], @Nullable Versioned> before) {
+      return priors.readSome(Lists.transform(keys, table::copyKey), before);
     }
   }
 }

@@ -43,10 +43,13 @@ import io.tidemark.store.engine.rocks.upkeep.DeadBytes;
 import io.tidemark.store.engine.rocks.upkeep.DiskUse;
 import io.tidemark.store.engine.rocks.upkeep.Scrubber;
 import io.tidemark.store.engine.rocks.upkeep.Upkeep;
+import io.tidemark.store.engine.rocks.upkeep.ValueCollector;
+import io.tidemark.store.engine.rocks.values.ValueFiles;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,9 @@ final class OpenState implements AutoCloseable {
   private final Retention retention;
   private final Expiry expiry;
   private final RecordWriter record;
+  private final ValueFiles values;
+  private final ValueCollector collector;
+  private final BooleanSupplier isNewestFormat;
   private final ReadStates states;
   private final Flusher flusher;
   private final Drain drain;
@@ -93,6 +99,7 @@ final class OpenState implements AutoCloseable {
       LongSupplier pinned,
       Consumer<TxId> beforeFlush,
       LongSupplier freeBytes,
+      BooleanSupplier mayUseNewestFormat,
       Set<Shortcut> shortcuts) {
     database.checkNewFiles();
     StateHeader head = StateHeader.read(database.live());
@@ -102,6 +109,8 @@ final class OpenState implements AutoCloseable {
     this.database = database;
     this.freeBytes = freeBytes;
     this.clock = clock;
+    isNewestFormat = head.isNewestFormat() ? () -> true : mayUseNewestFormat;
+    values = new ValueFiles(database);
     historyBytes = options.historyBytes();
     UndoRun.dropBlocksAfter(head.position(), database);
     pieceBytes = Math.min(bufferBytes / 8, MOST_PIECE_BYTES);
@@ -120,15 +129,16 @@ final class OpenState implements AutoCloseable {
             Tuning.largeValueCacheBytes(options.memoryBytes()), head.position().seqno());
     survey = new KeySurvey(database.live(), hot);
     upkeep = new Upkeep(database, freeBytes, clock);
-    scrubber = new Scrubber(database, record.files(), clock);
+    scrubber = new Scrubber(database, record.files(), values, clock);
     scrubber.noteMissingFiles();
-    diskUse = new DiskUse(database, record.files(), clock);
+    diskUse = new DiskUse(database, record.files(), values, clock);
     drain = new Drain(frontiers, new DeadBytes(database), record);
     states =
         new ReadStates(
             database,
             hot,
             large,
+            values,
             frontiers,
             segments,
             record.files(),
@@ -142,10 +152,18 @@ final class OpenState implements AutoCloseable {
             states,
             segments,
             record,
+            values,
             this::head,
             beforeFlush,
             clock,
             bufferBytes);
+    collector =
+        new ValueCollector(
+            values,
+            flusher,
+            upkeep,
+            freeBytes,
+            () -> Math.min(keptHistoryBytes(), historyBytes / 4));
     seeOldestHorizon();
     seeHorizon();
     undated.start(head.position().seqno());
@@ -193,6 +211,14 @@ final class OpenState implements AutoCloseable {
 
   Upkeep upkeep() {
     return upkeep;
+  }
+
+  ValueFiles values() {
+    return values;
+  }
+
+  ValueCollector collector() {
+    return collector;
   }
 
   Flusher flusher() {
@@ -292,15 +318,15 @@ final class OpenState implements AutoCloseable {
     flusher.advance();
     undated.advance(position().seqno(), flusher.flushed().seqno(), freeBytes.getAsLong());
     upkeep.advance();
+    collector.advance();
     scrubber.advance();
   }
 
   EngineStats stats() {
-    long historyBytes = Retention.bytesOf(states.current().runs());
     long diskBytes = database.sum("total-sst-files-size") + database.sum("total-blob-file-size");
     return new EngineStats(
-        diskBytes + record.files().bytes(),
-        historyBytes,
+        diskBytes + values.list().bytes() + record.files().bytes(),
+        keptHistoryBytes(),
         database.cachedBytes()
             + hot.sizeBytes()
             + large.sizeBytes()
@@ -321,19 +347,26 @@ final class OpenState implements AutoCloseable {
   }
 
   DiskUsage diskUsage() {
-    return diskUse.sample();
+    return diskUse.sample(keptHistoryBytes());
+  }
+
+  private long keptHistoryBytes() {
+    return Retention.bytesOf(states.current().runs());
   }
 
   /** Flushes if the disk lets it. What is not flushed is still in the log. */
   @Override
   public void close() {
     try {
+      flusher.hurry();
+      collector.close();
       flusher.flush();
       database.endCompactions();
       database.finishChecks();
     } catch (EngineException e) {
       // The next start is at the last flush, as after a crash.
     } finally {
+      collector.close();
       survey.close();
       undated.close();
       appended.close();
@@ -342,6 +375,7 @@ final class OpenState implements AutoCloseable {
       scrubber.close();
       drain.close();
       flusher.close();
+      values.close();
       database.close();
       hot.close();
       large.close();
@@ -367,7 +401,11 @@ final class OpenState implements AutoCloseable {
   }
 
   StateHeader head() {
-    return new StateHeader(position(), oldest(), position().seqno() > record.filesAfter());
+    return new StateHeader(
+        position(),
+        oldest(),
+        position().seqno() > record.filesAfter(),
+        isNewestFormat.getAsBoolean());
   }
 
   private void requireReserve() {

@@ -16,7 +16,6 @@ import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.Platform;
-import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.engine.rocks.files.GuardedOpening;
 import io.tidemark.store.engine.rocks.files.StateFolder;
@@ -46,6 +45,7 @@ public final class RocksEngine implements Engine {
   private Set<Shortcut> shortcuts;
   private volatile LongSupplier oldestPinned = () -> Long.MAX_VALUE;
   private volatile Consumer<TxId> beforeFlush = _ -> {};
+  private volatile boolean mayUseNewestFormat;
   private final PinnedStates pinnedStates;
   private volatile OpenState state;
   private boolean closed;
@@ -157,6 +157,14 @@ public final class RocksEngine implements Engine {
     beforeFlush = listener;
   }
 
+  /**
+   * Any thread: says that no earlier release will have to read this state, or a copy of it. From
+   * its next flush on the state has the newest format, for good.
+   */
+  public void useNewestFormat() {
+    mayUseNewestFormat = true;
+  }
+
   /** Whether any version is pinned. */
   public boolean hasPins() {
     return oldestPinned.getAsLong() < Long.MAX_VALUE;
@@ -224,7 +232,7 @@ public final class RocksEngine implements Engine {
   /** Makes all that was loaded the durable state at a position, with no history before it. */
   public synchronized void finishLoad(TxId position) {
     var _ = flush();
-    state.database().write(new StateHeader(position, position, state.head().hasRecordFiles())::put);
+    state.database().write(state.head().beginningAt(position)::put);
     state.database().flush();
     state.database().checkNewFiles();
     // The caches and the read state know only the position that they were opened at.
@@ -311,6 +319,7 @@ public final class RocksEngine implements Engine {
             () -> {
               open.database().checkpoint(target);
               open.database().checkNewFiles();
+              open.values().linkInto(target);
               copies.add(open.record().linkInto(target));
             });
     copies.forEach(Runnable::run);
@@ -418,6 +427,7 @@ public final class RocksEngine implements Engine {
           () -> oldestPinned.getAsLong(),
           announce,
           freeBytes,
+          () -> mayUseNewestFormat,
           shortcuts);
     } catch (RuntimeException e) {
       database.close();

@@ -16,6 +16,9 @@ import io.tidemark.store.engine.rocks.files.SoundTables;
 import io.tidemark.store.engine.rocks.record.Expiry;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
+import io.tidemark.store.engine.rocks.values.Frames;
+import io.tidemark.store.engine.rocks.values.ValuePlace;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,12 +28,14 @@ import org.jspecify.annotations.Nullable;
 final class StoredPage {
   private static final int PAGE_BYTES = 1 << 20;
 
+  private final Path folder;
   private final DamagedState.Wanted wanted;
   private final List<Row> rows = new ArrayList<>();
   private long bytes;
   private @Nullable Bytes next;
 
-  private StoredPage(DamagedState.Wanted wanted) {
+  private StoredPage(Path folder, DamagedState.Wanted wanted) {
+    this.folder = folder;
     this.wanted = wanted;
   }
 
@@ -62,7 +67,7 @@ final class StoredPage {
     boolean isFrozen = Family.ofKey(wanted.from().array()) == Family.REQUESTS;
     long floorMillis = isFrozen ? Expiry.storedFloorMillis(database) : 0;
     var least = reach.get().least();
-    var page = new StoredPage(wanted);
+    var page = new StoredPage(database.folder(), wanted);
     page.scan(database.live(), records, files);
     return new DamagedState.Page(
         page.rows, page.next, new DamagedState.Reach(least, reach.get().most()), floorMillis);
@@ -103,6 +108,11 @@ final class StoredPage {
   private boolean take(byte[] key, byte[] stored) {
     Versioned value = StoredValue.decode(stored);
     if (wanted.after() < value.seqno() && value.seqno() <= wanted.through()) {
+      ValuePlace place = ValuePlace.of(value);
+      if (place != null) {
+        value = Frames.salvage(folder, key, place);
+        bytes += place.valueBytes();
+      }
       rows.add(new Row(Bytes.wrap(key), value.bytes(), value.version()));
     }
     next = Bytes.wrap(key).successor();

@@ -10,6 +10,7 @@
  *   <li>{@code owner}, {@code recordformat} and {@code recordfile}: the record's own files;
  *   <li>{@code table}: writing its table files;
  *   <li>{@code buffer}: writes that are not flushed yet, which {@code Drain} makes of batches;
+ *   <li>{@code values}: the files of large values;
  *   <li>{@code cache}, {@code undated}, {@code requests}, {@code record} and {@code undo}: small
  *       values, request IDs, appended rows and history;
  *   <li>{@code read}: views of the present and the past;

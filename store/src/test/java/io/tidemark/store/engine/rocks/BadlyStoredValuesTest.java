@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The disk stores one bit of a new file of large values wrongly. */
+/** The disk stores one bit of one of RocksDB's new files of large values wrongly. */
 class BadlyStoredValuesTest {
   private static final Space DETAILS = Rig.SPACES.get(2);
 
@@ -137,7 +137,7 @@ class BadlyStoredValuesTest {
   }
 
   private Rig withFlushedValues() {
-    Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST);
+    Rig rig = Rig.inEarlierFormat(temp.resolve("state"), Rig.SMALLEST);
     for (int flush = 0; flush < 2; flush++) {
       write(rig);
       rig.engine.flush();

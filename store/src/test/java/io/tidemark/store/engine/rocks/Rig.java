@@ -53,16 +53,27 @@ public final class Rig implements AutoCloseable {
   public boolean isDated;
 
   private final Set<Shortcut> shortcuts;
+  private boolean isNewestFormat;
 
   public Rig(Path folder, EngineOptions options) {
     this(folder, options, Shortcut.ALL);
   }
 
   Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts) {
+    this(folder, options, shortcuts, true);
+  }
+
+  Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts, boolean isNewestFormat) {
+    this.isNewestFormat = isNewestFormat;
     this.shortcuts = shortcuts;
     this.folder = folder;
     this.options = options;
     this.engine = open();
+  }
+
+  /** One whose large values lie in RocksDB's own files, as they do until an upgrade has ended. */
+  public static Rig inEarlierFormat(Path folder, EngineOptions options) {
+    return new Rig(folder, options, Shortcut.ALL, false);
   }
 
   public static byte[] key(Space space, String text) {
@@ -85,12 +96,22 @@ public final class Rig implements AutoCloseable {
   }
 
   RocksEngine open() {
-    return new RocksEngine(
-        new StateFolder(folder),
-        options,
-        () -> Instant.ofEpochMilli(nowMillis),
-        () -> freeBytes,
-        shortcuts);
+    var opened =
+        new RocksEngine(
+            new StateFolder(folder),
+            options,
+            () -> Instant.ofEpochMilli(nowMillis),
+            () -> freeBytes,
+            shortcuts);
+    if (isNewestFormat) {
+      opened.useNewestFormat();
+    }
+    return opened;
+  }
+
+  void useNewestFormat() {
+    isNewestFormat = true;
+    engine.useNewestFormat();
   }
 
   public void restart() {
@@ -152,6 +173,7 @@ public final class Rig implements AutoCloseable {
   /** Flushes, and makes every compaction that the engine would come to. */
   public void settle() {
     pass(Duration.ZERO);
+    engine.state().collector().finish();
     engine.state().upkeep().finish();
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.buffer;
 
+import com.google.common.primitives.Bytes;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Versioned;
@@ -11,6 +12,11 @@ public final class StoredValue {
   public static void append(Versioned value, ByteWriter out) {
     out.putNumber(value.term()).putNumber(value.seqno());
     out.put(value.value(), 0, value.value().length);
+  }
+
+  public static byte[] encode(Versioned value) {
+    byte[] head = new ByteWriter(32).putNumber(value.term()).putNumber(value.seqno()).toArray();
+    return Bytes.concat(head, value.value());
   }
 
   public static long seqnoOf(byte[] stored) {

@@ -167,8 +167,8 @@ public final class WriteBuffer {
   }
 
   /** About the sum of {@link BufferedRow#sizeBytes} over the rows that go into table files. */
-  public long flushedBytes() {
-    return flushedBytes;
+  public long flushedBytes(boolean isNewestFormat) {
+    return flushedBytes + (isNewestFormat ? batchedBytes : 0);
   }
 
   public long nanosSinceFirstWrite() {
@@ -176,9 +176,9 @@ public final class WriteBuffer {
   }
 
   /** How near it is to the nearest of its limits, which is one. */
-  public double fullness(long nowMillis) {
-    double space =
-        (double) Math.max(bytes() + tableBytes, BATCHED_WEIGHT * batchedBytes) / limitBytes;
+  public double fullness(long nowMillis, boolean isNewestFormat) {
+    long weighted = isNewestFormat ? 0 : BATCHED_WEIGHT * batchedBytes;
+    double space = (double) Math.max(bytes() + tableBytes, weighted) / limitBytes;
     double time = (double) Math.abs(nowMillis - firstMillis) / LONGEST_MILLIS;
     return written ? Math.max(Math.max(space, time), (double) layers / MOST_LAYERS) : 0;
   }

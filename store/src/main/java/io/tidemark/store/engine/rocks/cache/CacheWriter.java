@@ -4,6 +4,7 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +41,15 @@ public final class CacheWriter {
       byte[] key = row.copyKey();
       large.put(key, KeyHash.of(key), stored(row, largeValue));
     }
+  }
+
+  /** Takes a row of the large layout whose value has been given a place. */
+  public void add(BufferedRow row, ValuePlace place) {
+    byte[] key = row.copyKey();
+    largeValue.truncate(0);
+    place.appendStored(largeValue);
+    row.appendValue(largeValue);
+    large.put(key, KeyHash.of(key), largeValue);
   }
 
   /** Call it before readers lose the flush's buffer. */

@@ -5,6 +5,7 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
 import io.tidemark.store.engine.rocks.db.Platform;
+import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The newest values of the large layout that were lately read or written, outside the heap. Each
- * flush writes through it. Every replica needs the value that a write replaces, for its history,
- * and RocksDB takes ten times as long to find one, even in its own caches.
+ * flush writes through it. A value that lies in a file of values follows its place, which the flush
+ * that replaces it needs. RocksDB takes ten times as long to find either, even in its own caches.
  *
  * <p>It has the invariant of the {@link HotCache}, and answers for the same views. An entry with no
  * value says that its key is absent. It has no version, so it answers only for the views that
@@ -43,9 +44,20 @@ public final class LargeValueCache implements AutoCloseable {
 
   /** The key's value in a view, {@link HotCache#ABSENT}, or null if the cache cannot tell. */
   public @Nullable Versioned get(byte[] key, long hash, long viewSeqno) {
+    Versioned found = get(key, hash, viewSeqno, Integer.MAX_VALUE);
+    ValuePlace place = ValuePlace.of(found);
+    return found == null || place == null ? found : place.valueIn(found);
+  }
+
+  /** Where that value lay when the cache took it, if in a file of values. */
+  public @Nullable ValuePlace placeOf(byte[] key, long hash, long viewSeqno) {
+    return ValuePlace.of(get(key, hash, viewSeqno, ValuePlace.MOST_BYTES));
+  }
+
+  private @Nullable Versioned get(byte[] key, long hash, long viewSeqno, int mostBytes) {
     byte[] entry;
     try {
-      entry = ringOf(hash).get(key, hash);
+      entry = ringOf(hash).get(key, hash, mostBytes);
     } catch (IllegalStateException arenaClosed) {
       throw Refusals.closed();
     }

@@ -55,18 +55,19 @@ final class ValueRing {
     return head == firstHead() ? 0 : index.byteSize() + Math.min(capacity, head - firstHead());
   }
 
-  /** The key and then its value, or null. */
-  synchronized byte @Nullable [] get(byte[] key, long hash) {
+  /** The key and then its value, or null. A value that is cut short does not count as used. */
+  synchronized byte @Nullable [] get(byte[] key, long hash, int mostValueBytes) {
     long position = positionFor(slotFor(hash), hash);
     if (head - position > capacity || ring.get(JAVA_INT, position % capacity) != key.length) {
       return null;
     }
-    byte[] entry = new byte[contentBytes(position)];
+    int contentBytes = contentBytes(position);
+    byte[] entry = new byte[key.length + Math.min(contentBytes - key.length, mostValueBytes)];
     MemorySegment.copy(ring, JAVA_BYTE, position % capacity + HEADER_BYTES, entry, 0, entry.length);
     if (!Arrays.equals(entry, 0, key.length, key, 0, key.length)) {
       return null;
     }
-    if (isOld(position)) {
+    if (isOld(position) && entry.length == contentBytes) {
       put(key, hash, entry, key.length, entry.length - key.length);
     }
     return entry;

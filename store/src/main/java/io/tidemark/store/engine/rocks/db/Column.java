@@ -55,7 +55,9 @@ public enum Column {
     return List.of(values());
   }
 
-  /** Whether its rows are so many that a flush writes their file itself. */
+  /**
+   * Whether a flush writes its file itself in every format. In the newest, so it does for LARGE.
+   */
   public boolean isIngested() {
     return this == SMALL || this == APPEND || isWrittenOnce();
   }

@@ -133,6 +133,15 @@ public final class DataFiles {
     }
   }
 
+  /** The same for any other file, whose checksum was computed from memory. */
+  public static void checkJustWritten(Path file, int checksum) {
+    try {
+      check(file, OptionalInt.of(checksum), _ -> {});
+    } catch (EngineException e) {
+      throw badlyStored(e);
+    }
+  }
+
   /** Whether a new file was stored wrongly, and was refused before the state came to need it. */
   public static boolean isBadlyStored(EngineException failure) {
     return String.valueOf(failure.getMessage()).startsWith(BADLY_STORED);

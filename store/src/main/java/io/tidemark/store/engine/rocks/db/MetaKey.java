@@ -32,6 +32,12 @@ public enum MetaKey {
   OPEN_RECORD_FILE('Q'),
   /** As {@link #OWNERS}, for a group of the record's files. */
   FILE_OWNERS('W'),
+  /** One file of large values, under its number. */
+  VALUE_FILE('V'),
+
+  /** What holds for all of those files. It is absent until they have begun. */
+  VALUE_LIST('v'),
+
   /** The bytes of big values that writes have ever replaced, under a column's name. */
   DEAD_BYTES('x'),
   /** The same count as it was when the last compaction of that whole column began. */

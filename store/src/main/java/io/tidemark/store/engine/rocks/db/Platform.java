@@ -118,7 +118,7 @@ public final class Platform {
   }
 
   /** How many files this process may have open. */
-  static long openFileLimit() {
+  public static long openFileLimit() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
         ? unix.getMaxFileDescriptorCount()
         : Long.MAX_VALUE;

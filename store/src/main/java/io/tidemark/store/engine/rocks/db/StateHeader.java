@@ -10,11 +10,14 @@ import org.jspecify.annotations.Nullable;
  * The record that says how far the state has come and how far back its history reaches.
  *
  * @param hasRecordFiles until it has, the folder keeps the format of release 0.2.0
+ * @param isNewestFormat until it is, release 0.4.0 can read the folder
  */
-public record StateHeader(TxId position, TxId oldest, boolean hasRecordFiles) {
+public record StateHeader(
+    TxId position, TxId oldest, boolean hasRecordFiles, boolean isNewestFormat) {
   /** Covers everything in the folder: columns, keys, values and undo records. */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
+  private static final int FORMAT_WITHOUT_VALUE_FILES = 5;
   private static final int FORMAT_WITHOUT_RECORD_FILES = 4;
 
   /** That of release 0.1.0, which only lacks columns. It becomes the newer at the first flush. */
@@ -22,7 +25,7 @@ public record StateHeader(TxId position, TxId oldest, boolean hasRecordFiles) {
 
   public static StateHeader decode(byte @Nullable [] stored) {
     if (stored == null) {
-      return new StateHeader(TxId.ZERO, TxId.ZERO, false);
+      return new StateHeader(TxId.ZERO, TxId.ZERO, false, false);
     }
     ByteReader in = new ByteReader(stored);
     long format = in.getNumber();
@@ -36,6 +39,7 @@ public record StateHeader(TxId position, TxId oldest, boolean hasRecordFiles) {
     return new StateHeader(
         new TxId(in.getNumber(), in.getNumber()),
         new TxId(in.getNumber(), in.getNumber()),
+        format >= FORMAT_WITHOUT_VALUE_FILES,
         format == FORMAT);
   }
 
@@ -43,9 +47,14 @@ public record StateHeader(TxId position, TxId oldest, boolean hasRecordFiles) {
     return decode(reading.get(Column.META, MetaKey.HEAD.key()));
   }
 
+  /** The same format, at a position with no history before it. */
+  public StateHeader beginningAt(TxId start) {
+    return new StateHeader(start, start, hasRecordFiles, isNewestFormat);
+  }
+
   public void put(AtomicWrites writes) {
-    ByteWriter out =
-        new ByteWriter(64).putNumber(hasRecordFiles ? FORMAT : FORMAT_WITHOUT_RECORD_FILES);
+    int earlier = hasRecordFiles ? FORMAT_WITHOUT_VALUE_FILES : FORMAT_WITHOUT_RECORD_FILES;
+    ByteWriter out = new ByteWriter(64).putNumber(isNewestFormat ? FORMAT : earlier);
     out.putNumber(position.term()).putNumber(position.seqno());
     out.putNumber(oldest.term()).putNumber(oldest.seqno());
     writes.put(Column.META, MetaKey.HEAD.key(), out);

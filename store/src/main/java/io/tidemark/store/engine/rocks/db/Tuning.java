@@ -236,7 +236,12 @@ public final class Tuning implements AutoCloseable {
    * every file stays open, which spares each read a look-up.
    */
   private static int openFiles(long limit) {
-    return limit >= 1 << 18 ? -1 : (int) (limit / 4);
+    return limit >= 1 << 18 ? -1 : (int) (limit / 4) - openValueFiles(limit);
+  }
+
+  /** The part of that quarter which the engine's own files of values have. */
+  public static int openValueFiles(long limit) {
+    return Math.clamp(limit / 16, 0, 1 << 20);
   }
 
   /** It stops pacing while more is waiting to go than is live. */

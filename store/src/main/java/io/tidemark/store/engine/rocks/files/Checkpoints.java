@@ -13,6 +13,7 @@ import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.db.Tuning;
 import io.tidemark.store.engine.rocks.recordfile.FileList;
+import io.tidemark.store.engine.rocks.values.ValueList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +126,7 @@ public final class Checkpoints {
         StateHeader head = StateHeader.decode(rocks.get(MetaKey.HEAD.key()));
         Map<String, OptionalInt> files = DataFiles.recorded(rocks, columns);
         files.putAll(FileList.read(metaOf(rocks, folder)).checksums());
+        files.putAll(ValueList.read(metaOf(rocks, folder)).checksums());
         return new Contents(head, files);
       }
     } catch (RocksDBException e) {

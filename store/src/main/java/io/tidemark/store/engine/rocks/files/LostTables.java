@@ -5,6 +5,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.values.ValueList;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -41,11 +42,13 @@ public final class LostTables {
     List<TxId> starts = new ArrayList<>();
     try (var database = Database.openDamaged(target)) {
       var spans = new TableSpans(database);
+      long movedAt = movedAt(database);
       for (LiveFileMetaData table : database.call(RocksDB::getLiveFilesMetaData)) {
         Column column = Column.named(table.columnFamilyName());
         TxId after = spans.after(table);
         if ((column.hasDeletes() || SoundTables.canRead(column))
             && after.seqno() >= Math.max(1, seqno)
+            && (column != Column.LARGE || after.seqno() > movedAt)
             && !isSound(target.resolve(DataFiles.nameOf(table)))) {
           ManifestFile.removeTable(
               list, database.handle(column).getID(), table.level(), TableSpans.numberOf(table));
@@ -54,6 +57,18 @@ public final class LostTables {
       }
     }
     return starts.stream().min(Comparator.naturalOrder());
+  }
+
+  /** The row of a value that has moved is as new as its table, yet the log would not write it. */
+  private static long movedAt(Database database) {
+    try {
+      return ValueList.read(database.live()).movedAt();
+    } catch (EngineException e) {
+      if (e.kind() != EngineException.Kind.DAMAGED) {
+        throw e;
+      }
+      return Long.MAX_VALUE;
+    }
   }
 
   /** Returns the copy of the list. */

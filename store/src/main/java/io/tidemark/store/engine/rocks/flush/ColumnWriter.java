@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -32,6 +33,7 @@ final class ColumnWriter {
   private int prefixLength;
   private byte @Nullable [] cut;
   private Predicate<BufferedRow> isLeftOut = _ -> false;
+  private BiConsumer<BufferedRow, ByteWriter> stored = BufferedRow::appendStored;
   private int unpacedBytes;
 
   ColumnWriter(Database database, Column column, Supplier<Path> newPath, Pace pace) {
@@ -48,6 +50,11 @@ final class ColumnWriter {
   /** Puts the keys up to one and those beyond it into different files. */
   void cutAfter(byte[] key) {
     cut = key;
+  }
+
+  /** Has another say what is stored for a row that is no delete. */
+  void storeBy(BiConsumer<BufferedRow, ByteWriter> appender) {
+    stored = appender;
   }
 
   /** Such rows need not be stored. */
@@ -95,7 +102,7 @@ final class ColumnWriter {
       tables.getLast().delete(key, prefixLength + row.keyLength());
     } else {
       value.truncate(0);
-      row.appendStored(value);
+      stored.accept(row, value);
       tables.getLast().put(key, prefixLength + row.keyLength(), value);
     }
   }

@@ -21,6 +21,10 @@ import io.tidemark.store.engine.rocks.record.SegmentTally;
 import io.tidemark.store.engine.rocks.recordfile.RecordWriter;
 import io.tidemark.store.engine.rocks.undo.UndoMerge;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
+import io.tidemark.store.engine.rocks.values.NewValues;
+import io.tidemark.store.engine.rocks.values.ValueFiles;
+import io.tidemark.store.engine.rocks.values.ValueList;
+import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +38,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one buffer durable. Columns with many rows are sorted into {@link StagedFiles}. The rest,
- * which are large values, the list of undo runs and the position, go to RocksDB as one write, whose
- * own flush commits the whole. A step that fails may be run again.
+ * Makes one buffer durable. Its rows are sorted into {@link StagedFiles} and files of values. The
+ * lists of those and of the undo runs, and the position, go to RocksDB as one write, whose own
+ * flush commits the whole. Before the newest format, that write has the large values too. A step
+ * that fails may be run again.
  *
  * <p>A helper writes the files of the write-once columns, which are about a third of the work.
  */
@@ -44,6 +49,7 @@ final class Flush {
   private final Database database;
   private final RecordSegments segments;
   private final RecordWriter record;
+  private final ValueFiles valueFiles;
   private final long number;
   private final WriteBuffer buffer;
   private final ReadState sealed;
@@ -51,6 +57,7 @@ final class Flush {
   private final Pace pace;
   private @Nullable UndoRun merged;
   private @Nullable RecordSegment grownSegment;
+  private @Nullable ValueList valueList;
   private @Nullable StagedFiles files;
   private boolean written;
   private boolean ingested;
@@ -61,6 +68,7 @@ final class Flush {
       Database database,
       RecordSegments segments,
       RecordWriter record,
+      ValueFiles valueFiles,
       long number,
       WriteBuffer buffer,
       ReadState sealed,
@@ -68,12 +76,14 @@ final class Flush {
     this.database = database;
     this.segments = segments;
     this.record = record;
+    this.valueFiles = valueFiles;
     this.number = number;
     this.buffer = buffer;
     this.sealed = sealed;
     this.head = head;
     // In half the time that it took to fill, so that it ends well before the next one is full.
-    this.pace = new Pace(buffer.flushedBytes(), buffer.nanosSinceFirstWrite() / 2);
+    this.pace =
+        new Pace(buffer.flushedBytes(head.isNewestFormat()), buffer.nanosSinceFirstWrite() / 2);
   }
 
   WriteBuffer buffer() {
@@ -111,6 +121,7 @@ final class Flush {
     database.checkNewFiles();
     staged.deleteOthers(database.folder());
     record.flushed();
+    valueFiles.adopt(Objects.requireNonNull(valueList));
     if (grownSegment != null) {
       segments.flushed(grownSegment);
     }
@@ -130,13 +141,22 @@ final class Flush {
 
   private void stage(ExecutorService helper) {
     String undoName = StagedFiles.nameOf(number, Column.UNDO);
-    try (var undo = new UndoMerge(sealed.runs(), database, undoName)) {
-      database.gather(writes -> stage(writes, undo, helper));
+    try (var undo = new UndoMerge(sealed.runs(), database, undoName);
+        var values =
+            new NewValues(
+                valueFiles,
+                sealed::cachedPlace,
+                sealed.storedSeqno(),
+                head.position().seqno(),
+                !buffer.isSpilled())) {
+      database.gather(writes -> stage(writes, undo, values, helper));
+      values.keep();
     }
   }
 
   /** Sorts each column once, for its file or for the write, and for the undo run. */
-  private void stage(AtomicWrites writes, UndoMerge undo, ExecutorService helper) {
+  private void stage(
+      AtomicWrites writes, UndoMerge undo, NewValues values, ExecutorService helper) {
     record.stage(head.position().seqno(), writes);
     CacheWriter caches = sealed.cacheWriter();
     SegmentTally segment = segments.next(number, Horizon.read(sealed::get).period());
@@ -152,12 +172,16 @@ final class Flush {
                             segment.prefix(),
                             newFile,
                             writes,
-                            observerOf(column, undo, caches, segment)),
+                            values,
+                            column == Column.LARGE
+                                ? row -> observeLarge(row, values, undo, caches)
+                                : observerOf(column, undo, caches, segment)),
                     helper));
     if (caches != null) {
       caches.finish();
     }
-    merged = undo.finish(writes);
+    valueList = values.finish(writes);
+    merged = undo.finish(values.historyBytes(), writes);
     grownSegment = segment.finish(writes);
     buffer.copyMeta(writes);
     staged.put(writes);
@@ -198,11 +222,22 @@ final class Flush {
       return column == Column.RECORD ? segment::add : _ -> {};
     }
     return row -> {
-      undo.add(row);
+      undo.add(null, row);
       if (caches != null && !isFleeting(row)) {
         caches.add(column, row);
       }
     };
+  }
+
+  private void observeLarge(
+      BufferedRow row, NewValues values, UndoMerge undo, @Nullable CacheWriter caches) {
+    undo.add(values.replace(row), row);
+    ValuePlace place = row.isDelete() ? null : values.lastPlace();
+    if (caches != null && place != null) {
+      caches.add(row, place);
+    } else if (caches != null && !isFleeting(row)) {
+      caches.add(Column.LARGE, row);
+    }
   }
 
   private void stage(
@@ -210,17 +245,22 @@ final class Flush {
       byte[] segmentPrefix,
       Function<Column, Path> newFile,
       AtomicWrites writes,
+      NewValues values,
       Consumer<BufferedRow> observer) {
     SortedRows rows = sealed.layers().sorted(buffer, column);
     if (rows == null) {
       return;
     }
-    if (column.isIngested()) {
+    if (column.isIngested() || head.isNewestFormat()) {
       var writer = new ColumnWriter(database, column, () -> newFile.apply(column), pace);
       switch (column) {
         case RECORD -> writer.prefixEachKey(segmentPrefix);
         case DATED -> lastDatedKey().ifPresent(writer::cutAfter);
         case SMALL, APPEND -> writer.leaveOut(this::isFleeting);
+        case LARGE -> {
+          writer.leaveOut(this::isFleeting);
+          writer.storeBy(values::store);
+        }
         default -> {}
       }
       writer.write(rows, observer);

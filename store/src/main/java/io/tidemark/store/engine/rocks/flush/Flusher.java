@@ -13,20 +13,26 @@ import io.tidemark.store.engine.rocks.files.ReachFile;
 import io.tidemark.store.engine.rocks.read.ReadStates;
 import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.recordfile.RecordWriter;
+import io.tidemark.store.engine.rocks.undo.UndoRun;
+import io.tidemark.store.engine.rocks.values.ValueFiles;
+import io.tidemark.store.engine.rocks.values.ValueList;
+import io.tidemark.store.engine.rocks.values.ValueMove;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Owns the write buffers: one that is being filled, and at most one that its own thread is
- * flushing. The engine's lock guards every call but {@link #flushed}, the sizes and {@link
- * #betweenFlushes}.
+ * flushing. The engine's lock guards every call but {@link #flushed}, the sizes, {@link
+ * #betweenFlushes} and those for moving values.
  */
 public final class Flusher implements AutoCloseable {
   /** Bounds the indexes of the record's files that wait for a flush to finish them. */
@@ -42,6 +48,7 @@ public final class Flusher implements AutoCloseable {
   private final ReadStates states;
   private final RecordSegments segments;
   private final RecordWriter record;
+  private final ValueFiles values;
   private final Supplier<StateHeader> written;
   private final InstantSource clock;
   private final BufferPool buffers;
@@ -73,6 +80,7 @@ public final class Flusher implements AutoCloseable {
       ReadStates states,
       RecordSegments segments,
       RecordWriter record,
+      ValueFiles values,
       Supplier<StateHeader> written,
       Consumer<TxId> beforeFlush,
       InstantSource clock,
@@ -82,6 +90,7 @@ public final class Flusher implements AutoCloseable {
     this.states = states;
     this.segments = segments;
     this.record = record;
+    this.values = values;
     this.written = written;
     this.clock = clock;
     this.buffers = new BufferPool(bufferBytes);
@@ -121,7 +130,8 @@ public final class Flusher implements AutoCloseable {
    */
   public void advance() {
     double ofRecord = (double) (record.cutWeight() - cutWeightAtSeal) / MOST_CUT_WEIGHT;
-    double fullness = open.isEmpty() ? 0 : Math.max(open.fullness(clock.millis()), ofRecord);
+    double ofBuffer = open.fullness(clock.millis(), written.get().isNewestFormat());
+    double fullness = open.isEmpty() ? 0 : Math.max(ofBuffer, ofRecord);
     if (open.isClosed() && open.isEmpty()) {
       open.references().release();
       open = buffers.take(0, this::freeLater);
@@ -167,6 +177,28 @@ public final class Flusher implements AutoCloseable {
     }
   }
 
+  /** No later reader meets an undo run that ends by this sequence number, even after a crash. */
+  public long forgottenThrough() {
+    long oldest = durable.oldest().seqno();
+    List<UndoRun> runs = states.current().runs();
+    return runs.isEmpty() ? oldest : Math.min(oldest, runs.getFirst().last().seqno() - 1);
+  }
+
+  /** Points rows to their values' copies, durably. Only then can the emptied files go. */
+  public void commit(ValueMove move) {
+    betweenFlushes(
+        () -> {
+          TxId position = durable.position();
+          var next = new AtomicReference<ValueList>();
+          database.write(
+              writes -> next.set(move.gather(position.seqno(), forgottenThrough(), writes)));
+          values.adopt(Objects.requireNonNull(next.get()));
+          database.flush();
+          reached = ReachFile.settle(database, position);
+          states.moved();
+        });
+  }
+
   /**
    * Removes the files of expired undo runs. Removal is durable at once, so it follows the flushed
    * head: after a crash the node must not believe in history whose files are gone. RocksDB passes
@@ -189,7 +221,9 @@ public final class Flusher implements AutoCloseable {
 
   private void seal() {
     finish();
-    start(new Flush(database, segments, record, ++number, open, states.retain(), written.get()));
+    start(
+        new Flush(
+            database, segments, record, values, ++number, open, states.retain(), written.get()));
     open = buffers.take(open.rowCount(), this::freeLater);
     fullAt = 1;
     cutWeightAtSeal = record.cutWeight();

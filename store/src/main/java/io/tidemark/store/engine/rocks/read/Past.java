@@ -1,6 +1,5 @@
 package io.tidemark.store.engine.rocks.read;
 
-import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Space;
@@ -11,6 +10,7 @@ import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.buffer.Layer;
 import io.tidemark.store.engine.rocks.undo.UndoBlock;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
+import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -45,7 +45,8 @@ final class Past {
     }
     YoungSearch young = new YoungSearch(key);
     state.readYoungHistory(seqno, young);
-    return young.isDecided ? young.value : getFlushed(key, current, young.earliest);
+    Versioned found = young.isDecided ? young.value : getFlushed(key, current, young.earliest);
+    return found == null ? null : state.whole(key, found);
   }
 
   /** Searches the runs that are in files, for a key that was written at {@code writtenAt}. */
@@ -133,8 +134,11 @@ final class Past {
       return;
     }
     for (boolean more = row.goBackTo(seqno); more && !found.isCompleteFrom(row.seqno()); ) {
-      Bytes value = row.isDelete() ? null : row.copyState().bytes();
-      Revision revision = new Revision(new TxId(row.term(), row.seqno()), value);
+      Versioned value = row.isDelete() ? null : state.whole(key, row.copyState());
+      Revision revision =
+          value == null
+              ? new Revision(new TxId(row.term(), row.seqno()), null)
+              : new Revision(value.version(), value.bytes());
       more = row.toOlder();
       // A delete with no state before it found nothing to delete.
       if (more || value != null) {
@@ -149,7 +153,7 @@ final class Past {
     while (!found.isCompleteFrom(upTo)) {
       long earliest = Long.MAX_VALUE;
       for (UndoBlock block = blockOf(run, band, key, upTo); block.nextOf(key); ) {
-        block.forEachRevision(found::add);
+        block.forEachRevision(value -> state.whole(key, value), found::add);
         earliest = Math.min(earliest, block.firstSeqno());
       }
       if (earliest > upTo) {
@@ -218,7 +222,7 @@ final class Past {
             return false;
           }
           if (goesBackToVersion(row) && !row.isDelete()) {
-            slice.addUnsorted(row.array(), row.keyLength(), row.copyState());
+            add(row.array(), row.keyLength(), row.copyState(), slice);
           }
           return true;
         };
@@ -265,10 +269,16 @@ final class Past {
           && block.compareKey(slice.covers().to()) < 0) {
         Versioned value = block.valueAt(seqno);
         if (value != null) {
-          slice.addUnsorted(block.keyArray(), block.keyLength(), value);
+          add(block.keyArray(), block.keyLength(), value, slice);
         }
       }
     }
+  }
+
+  private void add(byte[] key, int keyLength, Versioned value, ScanSlice slice) {
+    boolean isWhole = !ValuePlace.isStandIn(value.term());
+    slice.addUnsorted(
+        key, keyLength, isWhole ? value : state.whole(Arrays.copyOf(key, keyLength), value));
   }
 
   /** The bits of the spaces that a range can touch. */

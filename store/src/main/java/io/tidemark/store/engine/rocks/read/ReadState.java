@@ -26,8 +26,11 @@ import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
+import io.tidemark.store.engine.rocks.values.ValueFiles;
+import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
@@ -42,9 +45,15 @@ import org.jspecify.annotations.Nullable;
 public final class ReadState implements RecordSource {
   /** A snapshot, which the read states between two flushes share. */
   record Stored(RecordReader reading, RecordSegments segments, long seqno, RefCount references) {
-    static Stored of(Database database, RecordSegments segments, long seqno) {
+    static Stored of(Database database, ValueFiles values, RecordSegments segments, long seqno) {
       RecordReader snapshot = database.snapshot();
-      return new Stored(snapshot, segments, seqno, new RefCount(() -> database.release(snapshot)));
+      Runnable releaseValues = values.hold();
+      Runnable release =
+          () -> {
+            database.release(snapshot);
+            releaseValues.run();
+          };
+      return new Stored(snapshot, segments, seqno, new RefCount(release));
     }
   }
 
@@ -58,11 +67,19 @@ public final class ReadState implements RecordSource {
       Set<Shortcut> shortcuts,
       HotCache hot,
       LargeValueCache large,
+      ValueFiles values,
       Frontiers frontiers,
       RecordFiles recordFiles,
       ReadWork work,
       BiConsumer<ReadState, List<Gaps.Gap>> gapsFound,
       ObjLongConsumer<ScanRange> crowded) {}
+
+  /** Why a key is read: for a reader, or because a write replaces it and the history needs it. */
+  private enum Purpose {
+    USE,
+    COPY,
+    POINT
+  }
 
   private final Shared shared;
   private final HotCache hot;
@@ -129,12 +146,46 @@ public final class ReadState implements RecordSource {
   }
 
   public @Nullable Versioned get(byte[] key) {
-    return get(key, true);
+    return get(key, Purpose.USE);
   }
 
   /** The same for a value that is about to be replaced, which no cache should take in. */
   public @Nullable Versioned getReplaced(byte[] key) {
-    return get(key, false);
+    return get(key, Purpose.COPY);
+  }
+
+  /** The same, but a value that the history can point to is not read. It gets a stand-in. */
+  public @Nullable Versioned getPrior(byte[] key) {
+    return get(key, Purpose.POINT);
+  }
+
+  /** Where a large value lay when the cache took it. */
+  public @Nullable ValuePlace cachedPlace(byte[] key) {
+    return takes(Shortcut.LARGE_VALUE_CACHE)
+        ? shared.large.placeOf(key, KeyHash.of(key), position.seqno())
+        : null;
+  }
+
+  /** Makes a value of what this state's history has, which may be a stand-in. */
+  Versioned whole(byte[] key, Versioned found) {
+    if (!ValuePlace.isStandIn(found.term())) {
+      return found;
+    }
+    retainForRead();
+    try {
+      ValuePlace place =
+          found.value().length > 0
+              ? ValuePlace.of(found)
+              : ValuePlace.ofStored(snapshot.get(Column.LARGE, key));
+      Check.that(
+          place != null && place.seqno() == found.seqno(),
+          "a prior that was left in its row is still there",
+          found.seqno(),
+          storedSeqno);
+      return shared.values.read(key, Objects.requireNonNull(place));
+    } finally {
+      release();
+    }
   }
 
   /** See {@link io.tidemark.store.engine.View#cached}. */
@@ -155,7 +206,9 @@ public final class ReadState implements RecordSource {
   }
 
   @Override
-  public void scan(Column column, ScanRange range, boolean cache, RecordSource.Visitor visitor) {
+  public void scan(Column column, ScanRange range, boolean cache, RecordSource.Visitor taker) {
+    RecordSource.Visitor visitor =
+        column == Column.LARGE ? (key, row) -> taker.visit(key, wholeStored(key, row)) : taker;
     retainForRead();
     try {
       if (column.hasDeletes() && takes(Shortcut.GAPS) && !range.isEmpty()) {
@@ -317,7 +370,12 @@ public final class ReadState implements RecordSource {
     return column == Column.UNDO ? snapshot.live() : snapshot;
   }
 
-  private @Nullable Versioned get(byte[] key, boolean fillsCache) {
+  private byte[] wholeStored(byte[] key, byte[] stored) {
+    ValuePlace place = ValuePlace.ofStored(stored);
+    return place == null ? stored : StoredValue.encode(shared.values.read(key, place));
+  }
+
+  private @Nullable Versioned get(byte[] key, Purpose purpose) {
     Column column = Column.ofKey(key);
     if (Frontiers.covers(column) && takes(Shortcut.FRONTIERS) && frontiers.provesAbsent(key)) {
       return null;
@@ -325,8 +383,14 @@ public final class ReadState implements RecordSource {
     long hash = KeyHash.of(key);
     retainForRead();
     try {
+      if (purpose == Purpose.POINT && column == Column.LARGE) {
+        ValuePlace place = cachedPlace(key);
+        if (canPointTo(place) && layers.find(key, hash) == null) {
+          return ValuePlace.inRow(Objects.requireNonNull(place).seqno());
+        }
+      }
       Versioned known = inMemory(column, key, hash);
-      return known == null ? inFiles(column, key, hash, fillsCache) : ifPresent(known);
+      return known == null ? inFiles(column, key, hash, purpose) : ifPresent(known);
     } finally {
       release();
     }
@@ -351,8 +415,28 @@ public final class ReadState implements RecordSource {
         : null;
   }
 
-  private @Nullable Versioned inFiles(Column column, byte[] key, long hash, boolean fillsCache) {
+  private boolean canPointTo(@Nullable ValuePlace place) {
+    return place != null && shared.values.acceptsHistory(place.file());
+  }
+
+  private Versioned inValueFile(byte[] key, long hash, ValuePlace place, Purpose purpose) {
+    if (purpose == Purpose.POINT && canPointTo(place)) {
+      return ValuePlace.inRow(place.seqno());
+    }
+    Versioned value = shared.values.read(key, place);
+    if (purpose == Purpose.USE) {
+      fill(Column.LARGE, key, hash, place.storedWith(value.value()));
+    }
+    return value;
+  }
+
+  private @Nullable Versioned inFiles(Column column, byte[] key, long hash, Purpose purpose) {
     byte[] stored = column == Column.RECORD ? recordRow(key) : snapshot.get(column, key);
+    ValuePlace place = column == Column.LARGE ? ValuePlace.ofStored(stored) : null;
+    if (place != null) {
+      return inValueFile(key, hash, place, purpose);
+    }
+    boolean fillsCache = purpose == Purpose.USE;
     if (stored != null && fillsCache) {
       fill(column, key, hash, stored);
     } else if (fillsCache && column == Column.LARGE) {

@@ -13,6 +13,7 @@ import io.tidemark.store.engine.rocks.record.RecordSegments;
 import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
+import io.tidemark.store.engine.rocks.values.ValueFiles;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +39,7 @@ public final class ReadStates {
       Database database,
       HotCache hot,
       LargeValueCache large,
+      ValueFiles values,
       Frontiers frontiers,
       RecordSegments segments,
       RecordFiles recordFiles,
@@ -47,8 +49,16 @@ public final class ReadStates {
     this.database = database;
     this.shared =
         new ReadState.Shared(
-            shortcuts, hot, large, frontiers, recordFiles, new ReadWork(), this::handOn, crowded);
-    this.stored = ReadState.Stored.of(database, segments, position.seqno());
+            shortcuts,
+            hot,
+            large,
+            values,
+            frontiers,
+            recordFiles,
+            new ReadWork(),
+            this::handOn,
+            crowded);
+    this.stored = ReadState.Stored.of(database, values, segments, position.seqno());
     this.current =
         new ReadState(
             shared, stored, Layers.NONE, position, UndoRun.readAll(database.live()), Gaps.NONE);
@@ -91,7 +101,7 @@ public final class ReadStates {
   public synchronized void flushed(WriteBuffer buffer, TxId position, @Nullable UndoRun merged) {
     ReadState.Stored before = stored;
     long seqno = position.seqno();
-    stored = ReadState.Stored.of(database, before.segments(), seqno);
+    stored = ReadState.Stored.of(database, shared.values(), before.segments(), seqno);
     superseded.add(before);
     List<UndoRun> runs =
         Stream.concat(
@@ -100,6 +110,15 @@ public final class ReadStates {
             .sorted(Comparator.comparing(UndoRun::last))
             .toList();
     publish(current.layers().without(buffer), current.position(), runs);
+    before.references().release();
+  }
+
+  /** Reads from RocksDB the same rows as before, some of whose values have moved. */
+  public synchronized void moved() {
+    ReadState.Stored before = stored;
+    stored = ReadState.Stored.of(database, shared.values(), before.segments(), before.seqno());
+    superseded.add(before);
+    publish(current.layers(), current.position(), current.runs());
     before.references().release();
   }
 

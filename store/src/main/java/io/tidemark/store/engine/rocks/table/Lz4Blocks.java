@@ -19,38 +19,57 @@ import org.jspecify.annotations.Nullable;
  * Compresses blocks with the LZ4 in RocksDB's own library. On a system whose library does not
  * export that, it uses the one in plain Java, which takes three times as long.
  */
-final class Lz4Blocks {
+public final class Lz4Blocks {
   private static final LZ4Compressor IN_JAVA = LZ4Factory.safeInstance().fastCompressor();
-  private static final @Nullable MethodHandle NATIVE = findNative();
+  private static final @Nullable MethodHandle NATIVE = findNative("LZ4_compress_default");
+  private static final @Nullable MethodHandle NATIVE_EXPAND = findNative("LZ4_decompress_safe");
 
   private Lz4Blocks() {}
 
-  static void append(ByteWriter block, ByteWriter out) {
+  public static void append(ByteWriter block, ByteWriter out) {
     int room = IN_JAVA.maxCompressedLength(block.size());
     int start = out.skip(room);
     int length =
         NATIVE == null
             ? IN_JAVA.compress(block.array(), 0, block.size(), out.array(), start, room)
-            : compress(NATIVE, block, MemorySegment.ofArray(out.array()).asSlice(start), room);
+            : call(
+                NATIVE,
+                block.array(),
+                block.size(),
+                MemorySegment.ofArray(out.array()).asSlice(start),
+                room);
     Check.that(length > 0, "a block is compressed", block.size(), room);
     out.truncate(start + length);
   }
 
-  private static int compress(MethodHandle lz4, ByteWriter block, MemorySegment target, int room) {
+  /** Expands an array's first bytes, which a checksum has vouched for. */
+  public static byte[] expand(byte[] packed, int packedLength, int length) {
+    byte[] block = new byte[length];
+    int made =
+        NATIVE_EXPAND == null
+            ? LZ4Factory.safeInstance()
+                .safeDecompressor()
+                .decompress(packed, 0, packedLength, block, 0)
+            : call(NATIVE_EXPAND, packed, packedLength, MemorySegment.ofArray(block), length);
+    Check.that(made == length, "a block expands to its length", made, length);
+    return block;
+  }
+
+  private static int call(
+      MethodHandle lz4, byte[] source, int length, MemorySegment target, int room) {
     try {
-      return (int)
-          lz4.invokeExact(MemorySegment.ofArray(block.array()), target, block.size(), room);
+      return (int) lz4.invokeExact(MemorySegment.ofArray(source), target, length, room);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call LZ4", e);
     }
   }
 
   @SuppressWarnings("restricted")
-  private static @Nullable MethodHandle findNative() {
+  private static @Nullable MethodHandle findNative(String name) {
     Platform.prepare();
     var type = FunctionDescriptor.of(JAVA_INT, ADDRESS, ADDRESS, JAVA_INT, JAVA_INT);
     return SymbolLookup.loaderLookup()
-        .find("LZ4_compress_default")
+        .find(name)
         .map(lz4 -> Linker.nativeLinker().downcallHandle(lz4, type, Linker.Option.critical(true)))
         .orElse(null);
   }

@@ -1,6 +1,5 @@
 package io.tidemark.store.engine.rocks.undo;
 
-import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
@@ -8,6 +7,7 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,17 +108,23 @@ public final class UndoBlock {
     return null;
   }
 
-  /** Gives the puts and deletes that this record holds, oldest first. */
-  public void forEachRevision(Consumer<Revision> action) {
+  /**
+   * Gives the puts and deletes that this record holds, oldest first.
+   *
+   * @param whole makes a value of whatever may stand in for it
+   */
+  public void forEachRevision(UnaryOperator<Versioned> whole, Consumer<Revision> action) {
     states.reset(in.array(), statesOffset, statesLength);
     long seqno = firstSeqno;
     while (states.remaining() > 0) {
       seqno += states.getNumber();
-      TxId version = new TxId(states.getNumber(), seqno);
+      long term = states.getNumber();
       int code = (int) states.getNumber();
-      if (code != STORED_LATER) {
-        Bytes value = code == DELETED ? null : Bytes.wrap(states.getBytes(code - VALUE));
-        action.accept(new Revision(version, value));
+      if (code == DELETED) {
+        action.accept(new Revision(new TxId(term, seqno), null));
+      } else if (code != STORED_LATER) {
+        Versioned value = whole.apply(new Versioned(term, seqno, states.getBytes(code - VALUE)));
+        action.accept(new Revision(value.version(), value.bytes()));
       }
     }
   }

@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks.undo;
 
 import io.tidemark.api.Check;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -28,19 +29,27 @@ public final class UndoMerge implements AutoCloseable {
     this.writer = new UndoRunWriter(last, span, 0, files::add);
   }
 
-  /** Takes the buffer's rows in key order, each on its newest state, and leaves it there. */
-  public void add(BufferedRow row) {
+  /**
+   * Takes the buffer's rows in key order, each on its newest state, and leaves it there.
+   *
+   * @param prior what is to be recorded in place of the row's own, if anything
+   */
+  public void add(@Nullable Versioned prior, BufferedRow row) {
     if (!young.isEmpty()) {
-      writer.add(null, row);
+      writer.add(prior, row);
     }
   }
 
-  /** Lists and returns the run that replaces the young ones, if there were any. */
-  public @Nullable UndoRun finish(AtomicWrites writes) {
+  /**
+   * Lists and returns the run that replaces the young ones, if there were any.
+   *
+   * @param bytesApart the values that its records only point to
+   */
+  public @Nullable UndoRun finish(long bytesApart, AtomicWrites writes) {
     if (young.isEmpty()) {
       return null;
     }
-    UndoRun merged = writer.finish(young.getLast().millis());
+    UndoRun merged = writer.finish(young.getLast().millis()).keeping(bytesApart);
     files.ingest();
     merged.put(writes);
     return merged;

@@ -108,6 +108,12 @@ public record UndoRun(
     return band;
   }
 
+  /** The same run, charged for values that it keeps elsewhere. */
+  UndoRun keeping(long moreBytes) {
+    return new UndoRun(
+        last, span, millis, bytes + moreBytes, bandSpaces, deletedSpaces, splitsKeys);
+  }
+
   /** Whether it has yet to be flushed. Its records are then the rows of a write buffer. */
   public boolean young() {
     return span == 0;

@@ -43,7 +43,7 @@ final class UndoRunWriter {
    * Takes the history of a row, which is on its newest state and is left there. Rows must come in
    * key order. An insert replaces nothing, and has no history.
    *
-   * @param prior the value before the row's oldest state, if the row lacks it
+   * @param prior the value before the row's first write, if the row lacks it or is not to be asked
    */
   void add(@Nullable Versioned prior, BufferedRow row) {
     row.toOldest();
@@ -51,6 +51,9 @@ final class UndoRunWriter {
       beginRecord(prior.seqno());
       states.putNumber(0).putNumber(prior.term()).putNumber(UndoBlock.VALUE + prior.value().length);
       states.put(prior.value(), 0, prior.value().length);
+      if (row.seqno() == prior.seqno()) {
+        row.toNewer();
+      }
     }
     for (; !row.isNewest(); row.toNewer()) {
       if (states.size() >= BLOCK_BYTES) {

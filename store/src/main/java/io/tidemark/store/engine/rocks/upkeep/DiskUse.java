@@ -12,6 +12,8 @@ import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.Tuning;
 import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
+import io.tidemark.store.engine.rocks.values.ValueFiles;
+import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -51,12 +53,15 @@ public final class DiskUse {
 
   private final Database database;
   private final RecordFiles recordFiles;
+  private final ValueFiles values;
   private final InstantSource clock;
   private final Deque<Sample> samples = new ArrayDeque<>();
   private DiskUsage last = DiskUsage.NONE;
   private long measuredBytes;
 
-  public DiskUse(Database database, RecordFiles recordFiles, InstantSource clock) {
+  public DiskUse(
+      Database database, RecordFiles recordFiles, ValueFiles values, InstantSource clock) {
+    this.values = values;
     this.recordFiles = recordFiles;
     this.database = database;
     this.clock = clock;
@@ -64,11 +69,14 @@ public final class DiskUse {
 
   /**
    * Measures afresh if a minute has passed, or if the parts would add up to more than the whole.
+   *
+   * @param historyBytes what the history is charged, with the dead values that it keeps
    */
-  public synchronized DiskUsage sample() {
+  public synchronized DiskUsage sample(long historyBytes) {
     Instant now = clock.instant();
     samples.removeIf(old -> old.time.isAfter(now) || old.time.isBefore(now.minus(TREND)));
-    long history = bytesOf(Column.UNDO);
+    long keptValues = Math.clamp(historyBytes - bytesOf(Column.UNDO), 0, values.list().deadBytes());
+    long history = bytesOf(Column.UNDO) + keptValues;
     long whole = Column.stored().stream().mapToLong(this::bytesOf).sum() + recordFiles.bytes();
     boolean due = samples.isEmpty() || !samples.getLast().time.plus(INTERVAL).isAfter(now);
     if (due) {
@@ -78,7 +86,7 @@ public final class DiskUse {
     if (due || whole < measuredBytes) {
       measuredBytes = whole;
       Map<String, Long> undated = undatedByCaller();
-      last = new DiskUsage(tableBytes(history, undated), undated, growthPerDay());
+      last = new DiskUsage(tableBytes(history, keptValues, undated), undated, growthPerDay());
     }
     return last;
   }
@@ -91,12 +99,12 @@ public final class DiskUse {
         : OptionalLong.of(Math.round(grown * Duration.ofDays(1).toMillis() / span.toMillis()));
   }
 
-  private Map<String, Long> tableBytes(long history, Map<String, Long> undated) {
+  private Map<String, Long> tableBytes(long history, long keptValues, Map<String, Long> undated) {
     Map<String, Long> tables = new HashMap<>();
     for (Column column : List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.RECORD)) {
       Map<String, Double> weights = new HashMap<>();
       prefixesOf(column).forEach(prefix -> weigh(column, prefix, weights));
-      apportion(bytesOf(column), weights, tables);
+      apportion(bytesOf(column) - (column == Column.LARGE ? keptValues : 0), weights, tables);
     }
     apportion(recordFiles.bytes(), recordFiles.tableWeights(), tables);
     tables.put("(history)", history);
@@ -201,7 +209,8 @@ public final class DiskUse {
             to,
             false,
             (key, value) -> {
-              whole.accept(key.length + value.length);
+              ValuePlace place = ValuePlace.ofStored(value);
+              whole.accept(key.length + value.length + (place == null ? 0 : place.frameBytes()));
               inline.accept(
                   key.length + (value.length < Tuning.SEPARATED_BYTES ? value.length : 0));
               return whole.getCount() < SAMPLED_ROWS;
@@ -214,6 +223,7 @@ public final class DiskUse {
   }
 
   private long bytesOf(Column column) {
-    return new ColumnFiles(database, column).bytes();
+    long apart = column == Column.LARGE ? values.list().bytes() : 0;
+    return new ColumnFiles(database, column).bytes() + apart;
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.upkeep;
 
 import io.tidemark.store.data.ByteWriter;
+import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import java.util.Arrays;
@@ -17,23 +18,6 @@ import org.rocksdb.SstFileMetaData;
  * their keys, however few have died. That is allowed only while there is something to gain.
  */
 final class Reclaimer {
-  /**
-   * How much may die before it is reclaimed.
-   *
-   * @param beginShare the dead share of keys or of separated values at which work begins
-   * @param endShare the dead share of values at which it ends
-   */
-  private record Tolerance(double beginShare, double endShare, double deadBytes, double deletes) {}
-
-  private static final Tolerance USUAL = new Tolerance(0.25, 0.15, 4 << 20, 10_000);
-
-  /** For a {@link Rush}, if the disk has room. Freeing a byte then moves one, and not three. */
-  private static final Tolerance RUSHED = new Tolerance(0.5, 0.4, 1L << 30, 2_000_000);
-
-  /** Each flush may add a file of values. Past this many, small ones are worth joining too. */
-  private static final long FEW_BLOB_FILES = 1000;
-
-  private static final long SMALL_BLOB_FILE_BYTES = 2 << 20;
   private static final byte[] FIRST_KEY = {0};
   private static final byte[] LAST_KEY = {-1};
 
@@ -86,16 +70,18 @@ final class Reclaimer {
     long deletes = all.stream().mapToLong(SstFileMetaData::numDeletions).sum();
     long entries = all.stream().mapToLong(SstFileMetaData::numEntries).sum();
     long dead = count(MetaKey.DEAD_BYTES) - count(MetaKey.RECLAIMED_BYTES);
+    if (files.column() == Column.LARGE) {
+      // The count includes values that lay in the engine's own files.
+      dead = Math.min(dead, files.property("live-blob-file-size"));
+    }
     Tolerance most = tolerance();
     return collectedShare > 0
-        || deletes > Math.max(most.deletes, entries * most.beginShare)
-        || dead > Math.max(most.deadBytes, files.bytes() * most.endShare);
+        || deletes > Math.max(most.deletes(), entries * most.beginShare())
+        || dead > Math.max(most.deadBytes(), files.bytes() * most.endShare());
   }
 
   private Tolerance tolerance() {
-    boolean hasRoom =
-        rush.isOn() && freeBytes.getAsLong() > 2 * files.bytes() + 8 * RUSHED.deadBytes;
-    return hasRoom ? RUSHED : USUAL;
+    return Tolerance.of(rush.isOn() && Tolerance.hasRoom(freeBytes.getAsLong(), files.bytes()));
   }
 
   private void reviewCollection() {
@@ -107,8 +93,9 @@ final class Reclaimer {
     boolean wanted =
         blobGarbage()
                 > Math.max(
-                    most.deadBytes, bytes * (collectedShare > 0 ? most.endShare : most.beginShare))
-            || count > FEW_BLOB_FILES + bytes / SMALL_BLOB_FILE_BYTES;
+                    most.deadBytes(),
+                    bytes * (collectedShare > 0 ? most.endShare() : most.beginShare()))
+            || Tolerance.areTooMany(count, bytes);
     // A file goes only once its last value has moved, which may be at the end of the pass.
     boolean fits =
         collectedShare > 0 || freeBytes.getAsLong() > 1.5 * share * (bytes - blobGarbage());

@@ -7,6 +7,7 @@ import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.files.ManifestFile;
 import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
+import io.tidemark.store.engine.rocks.values.ValueFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
@@ -53,13 +55,16 @@ public final class Scrubber implements AutoCloseable {
   private final LongAdder checkedBytes = new LongAdder();
   private final Database database;
   private final RecordFiles recordFiles;
+  private final ValueFiles values;
   private final InstantSource clock;
   private Future<?> pass = CompletableFuture.completedFuture(true);
   private Instant nextPass;
   private Future<?> manifestCheck = CompletableFuture.completedFuture(true);
   private Instant nextManifestCheck;
 
-  public Scrubber(Database database, RecordFiles recordFiles, InstantSource clock) {
+  public Scrubber(
+      Database database, RecordFiles recordFiles, ValueFiles values, InstantSource clock) {
+    this.values = values;
     this.recordFiles = recordFiles;
     this.database = database;
     this.clock = clock;
@@ -67,12 +72,12 @@ public final class Scrubber implements AutoCloseable {
     this.nextManifestCheck = clock.instant().plus(BETWEEN_MANIFEST_CHECKS);
   }
 
-  /** RocksDB opens a file of values only when it is read, and so starts without one. */
+  /** A file of values is opened only when it is read, so a state opens without one. */
   public void noteMissingFiles() {
-    for (String name : database.files().keySet()) {
+    for (String name : files().keySet()) {
       Path path = database.folder().resolve(name);
       // Compaction may have replaced it meanwhile.
-      if (Files.notExists(path) && database.files().containsKey(name)) {
+      if (Files.notExists(path) && files().containsKey(name)) {
         database.noteDamage(
             new EngineException(EngineException.Kind.DAMAGED, path + " is missing", null));
         return;
@@ -88,7 +93,7 @@ public final class Scrubber implements AutoCloseable {
     }
     try {
       ManifestFile.verify(database.folder());
-      for (Map.Entry<String, OptionalInt> file : database.files().entrySet()) {
+      for (Map.Entry<String, OptionalInt> file : files().entrySet()) {
         if (String.valueOf(known.getMessage()).contains(file.getKey())) {
           DataFiles.check(database.folder().resolve(file.getKey()), file.getValue(), _ -> {});
         }
@@ -128,6 +133,13 @@ public final class Scrubber implements AutoCloseable {
     manifestThread.close();
   }
 
+  /** All but those of the record. */
+  private Map<String, OptionalInt> files() {
+    Map<String, OptionalInt> files = new TreeMap<>(database.files());
+    files.putAll(values.list().checksums());
+    return files;
+  }
+
   private void checkManifest() {
     try {
       ManifestFile.verify(database.folder());
@@ -146,7 +158,7 @@ public final class Scrubber implements AutoCloseable {
 
   /** In a random order, so that a node that restarts often still comes to every file. */
   private void checkAll() {
-    List<Map.Entry<String, OptionalInt>> files = new ArrayList<>(database.files().entrySet());
+    List<Map.Entry<String, OptionalInt>> files = new ArrayList<>(files().entrySet());
     files.addAll(recordFiles.checksums().entrySet());
     Collections.shuffle(files);
     recordFiles.checkOpenFile();
@@ -154,6 +166,7 @@ public final class Scrubber implements AutoCloseable {
         bytesPerSecond(
             database.sum("live-sst-files-size")
                 + database.sum("live-blob-file-size")
+                + values.list().bytes()
                 + recordFiles.bytes());
     for (Map.Entry<String, OptionalInt> file : files) {
       if (Thread.currentThread().isInterrupted() || database.damage().isPresent()) {
@@ -178,7 +191,7 @@ public final class Scrubber implements AutoCloseable {
       // A file that compaction has replaced meanwhile is cut down as it is deleted.
       if (Thread.currentThread().isInterrupted()
           || recordFiles.noteDamage(e)
-          || !database.files().containsKey(name)) {
+          || !files().containsKey(name)) {
         return;
       }
       note(e);

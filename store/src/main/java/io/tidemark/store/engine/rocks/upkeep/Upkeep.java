@@ -175,6 +175,10 @@ public final class Upkeep implements AutoCloseable {
     }
   }
 
+  Rush rush() {
+    return rush;
+  }
+
   public boolean isHoldingWrites() {
     return holdingWrites;
   }

@@ -37,8 +37,8 @@ class ValueRingTest {
         random.nextBytes(value);
         ring.put(key, hash, value, 0, value.length);
         newest.put(number, Bytes.concat(key, value));
-      } else if (ring.get(key, hash) != null) {
-        assertThat(ring.get(key, hash)).isEqualTo(newest.get(number));
+      } else if (ring.get(key, hash, Integer.MAX_VALUE) != null) {
+        assertThat(ring.get(key, hash, Integer.MAX_VALUE)).isEqualTo(newest.get(number));
         hits++;
       }
     }
@@ -51,7 +51,7 @@ class ValueRingTest {
     ring.put(key, -1, new byte[100], 0, 100);
     for (int number = 0; number < 1000; number++) {
       ring.put(Ints.toByteArray(number), number, new byte[500], 0, 500);
-      assertThat(ring.get(key, -1)).hasSize(101);
+      assertThat(ring.get(key, -1, Integer.MAX_VALUE)).hasSize(101);
     }
   }
 
@@ -75,6 +75,6 @@ class ValueRingTest {
     assertThatThrownBy(() -> ring.put(key, 7, new byte[10], 5, 10))
         .isInstanceOf(IndexOutOfBoundsException.class);
 
-    assertThat(ring.get(key, 7)).isNull();
+    assertThat(ring.get(key, 7, Integer.MAX_VALUE)).isNull();
   }
 }
