@@ -105,7 +105,7 @@ class CheckpointFilesTest {
     for (Path file : dataFiles()) {
       byte[] bytes = Files.readAllBytes(file);
       if (bytes.length > 10_000 || file.toString().endsWith(".blob")) {
-        bytes[60] ^= 1;
+        bytes[Math.min(60, bytes.length - 1)] ^= 1;
         Files.write(file, bytes);
       }
     }

@@ -16,6 +16,7 @@ import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.values.ValueFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,7 +63,7 @@ class MemoryBudgetTest {
 
   @Test
   void spilledHistoryIsReadBeforeAndAfterItsFlush() {
-    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
+    try (Rig rig = Rig.inEarlierFormat(temp.resolve("state"), Rig.SMALLEST)) {
       List<TxId> versions =
           List.of(
               fill(rig),
@@ -77,9 +78,43 @@ class MemoryBudgetTest {
     }
   }
 
+  /** The history copies from a waning file, as it does from RocksDB's own. */
+  @Test
+  void valuesOfAWaningFileAreSpilledAndCountAsDead() {
+    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
+      TxId full = fill(rig);
+      rig.engine.flush();
+      ValueFiles values = rig.engine.state().values();
+      values.list().files().values().forEach(values::letWane);
+      List<TxId> versions = List.of(full, deleteAll(rig));
+      assertThat(rig.engine.stats().historyBytes()).isGreaterThan(40 * 200_000);
+
+      rig.settle();
+
+      assertThat(values.list().files().values()).allMatch(file -> file.liveBytes() == 0);
+      assertReadsAsTheModel(rig, versions);
+    }
+  }
+
+  @Test
+  void historyThatPointsToMoreThanItsBudgetGoesWithItsFlush() {
+    try (Rig rig =
+        new Rig(temp.resolve("state"), Rig.SMALLEST.withHistory(Duration.ofHours(1), 3 << 20))) {
+      fill(rig);
+      rig.engine.flush();
+      TxId empty = deleteAll(rig);
+
+      rig.settle();
+      rig.settle();
+
+      assertThat(rig.engine.oldest()).isEqualTo(empty);
+      assertThat(rig.engine.stats().diskBytes()).isLessThan(4 << 20);
+    }
+  }
+
   @Test
   void whatWasSpilledBeforeACrashDoesNotMixWithTheReplay() throws IOException {
-    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
+    try (Rig rig = Rig.inEarlierFormat(temp.resolve("state"), Rig.SMALLEST)) {
       TxId full = fill(rig);
       rig.engine.flush();
       deleteAll(rig);
@@ -98,7 +133,7 @@ class MemoryBudgetTest {
 
   @Test
   void historyThatIsWrittenAgainAfterACrashOutlastsTheRemovalOfTheFirstTry() throws IOException {
-    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
+    try (Rig rig = Rig.inEarlierFormat(temp.resolve("state"), Rig.SMALLEST)) {
       TxId full = fill(rig);
       rig.engine.flush();
       deleteAll(rig);
@@ -122,7 +157,8 @@ class MemoryBudgetTest {
   @Test
   void historyThatIsLargerThanItsBudgetIsGivenUpAndNotWritten() {
     try (Rig rig =
-        new Rig(temp.resolve("state"), Rig.SMALLEST.withHistory(Duration.ofHours(1), 3 << 20))) {
+        Rig.inEarlierFormat(
+            temp.resolve("state"), Rig.SMALLEST.withHistory(Duration.ofHours(1), 3 << 20))) {
       TxId full = fill(rig);
       rig.engine.flush();
       long before = rig.engine.stats().diskBytes();

@@ -396,7 +396,8 @@ class MosaicTest {
 
   @Test
   void filesThatAreOlderThanTheirReachAreRefused() throws Exception {
-    Rig rig = run();
+    // In this format RocksDB counts each large row, so the replica that is ahead has counted more.
+    Rig rig = run(Rig.inEarlierFormat(temp.resolve("ahead"), Rig.SMALLEST), _ -> {});
     for (Path file : tables("behind", Column.META)) {
       Files.delete(file);
     }
@@ -458,7 +459,11 @@ class MosaicTest {
   }
 
   private Rig run(Consumer<Database> prepare) {
-    try (Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+    return run(new Rig(temp.resolve("ahead"), Rig.SMALLEST), prepare);
+  }
+
+  private Rig run(Rig rig, Consumer<Database> prepare) {
+    try (rig;
         var behind = RocksEngine.open(temp.resolve("behind"), Rig.SMALLEST)) {
       prepare.accept(rig.engine.state().database());
       prepare.accept(behind.state().database());

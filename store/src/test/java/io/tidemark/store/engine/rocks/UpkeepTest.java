@@ -131,8 +131,13 @@ class UpkeepTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void deadValuesStayDuringARushUntilItEndsOrTheDiskRunsLow(boolean diskRunsLow) {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void deadValuesStayDuringARushUntilItEndsOrTheDiskRunsLow(
+      boolean diskRunsLow, boolean isEarlierFormat) {
+    if (isEarlierFormat) {
+      rig.close();
+      rig = Rig.inEarlierFormat(temp, rig.options);
+    }
     rig.freeBytes = 1L << 40;
     for (int i = 0; i < 130; i++) {
       rig.commit(writer -> writer.write(Rig.key(DETAILS, "busy"), new byte[1 << 20]));
@@ -145,8 +150,7 @@ class UpkeepTest {
         .forEach(key -> rig.commit(writer -> writer.write(Rig.key(DETAILS, "k" + key), null)));
     rig.settle();
     rig.settle();
-    var values = new ColumnFiles(rig.engine.state().database(), Column.LARGE);
-    assertThat(values.bytes()).isGreaterThan(300L * VALUE_BYTES);
+    assertThat(largeBytes()).isGreaterThan(300L * VALUE_BYTES);
 
     if (diskRunsLow) {
       rig.freeBytes = 1L << 30;
@@ -156,7 +160,7 @@ class UpkeepTest {
     rig.settle();
     rig.settle();
 
-    assertThat(values.bytes()).isLessThan(100L * VALUE_BYTES * 4 / 3);
+    assertThat(largeBytes()).isLessThan(100L * VALUE_BYTES * 4 / 3);
   }
 
   @Test
@@ -352,6 +356,11 @@ class UpkeepTest {
     assertThat(usage.tableBytes().get("(undated request IDs of north)"))
         .isBetween(1_000_000L, 3_000_000L);
     assertThat(usage.daysLeft(390_000_000).orElseThrow()).isBetween(9.0, 11.0);
+  }
+
+  private long largeBytes() {
+    OpenState state = rig.engine.state();
+    return new ColumnFiles(state.database(), Column.LARGE).bytes() + state.values().list().bytes();
   }
 
   private void put(Space space, int key) {

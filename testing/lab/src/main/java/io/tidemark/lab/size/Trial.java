@@ -41,7 +41,8 @@ final class Trial {
   }
 
   void load(Path folder, EngineOptions options, StoredIds ids) {
-    try (Engine engine = RocksEngine.open(folder, options)) {
+    try (RocksEngine engine = RocksEngine.open(folder, options)) {
+      engine.useNewestFormat();
       long start = System.nanoTime();
       Loader.load(engine, shared);
       ids.load(engine);

@@ -103,8 +103,13 @@ public final class DiskUse {
     Map<String, Long> tables = new HashMap<>();
     for (Column column : List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.RECORD)) {
       Map<String, Double> weights = new HashMap<>();
-      prefixesOf(column).forEach(prefix -> weigh(column, prefix, weights));
-      apportion(bytesOf(column) - (column == Column.LARGE ? keptValues : 0), weights, tables);
+      Map<String, Double> apart = new HashMap<>();
+      prefixesOf(column).forEach(prefix -> weigh(column, prefix, weights, apart));
+      long inTables = new ColumnFiles(database, column).property("live-sst-files-size");
+      apportion(inTables, weights, tables);
+      if (column == Column.LARGE) {
+        apportion(bytesOf(column) - inTables - keptValues, apart, tables);
+      }
     }
     apportion(recordFiles.bytes(), recordFiles.tableWeights(), tables);
     tables.put("(history)", history);
@@ -174,8 +179,12 @@ public final class DiskUse {
         .toList();
   }
 
-  /** Goes from table to table, and adds a number that is in proportion to each one's bytes. */
-  private void weigh(Column column, byte[] prefix, Map<String, Double> weights) {
+  /**
+   * Goes from table to table, and adds numbers that are in proportion to each one's bytes in table
+   * files, and to those of its values that lie apart.
+   */
+  private void weigh(
+      Column column, byte[] prefix, Map<String, Double> weights, Map<String, Double> apart) {
     byte[] from = Bytes.concat(prefix, new byte[] {0});
     byte[] to = Bytes.concat(prefix, new byte[] {-1});
     for (int count = 0; count < MEASURED_TABLES; count++) {
@@ -187,14 +196,15 @@ public final class DiskUse {
       byte[] start = Bytes.concat(prefix, space.start());
       from = Bytes.concat(prefix, space.end());
       // A table within one block measures zero.
-      double weight =
-          (1.0 + approximateBytes(column, start, from)) * separatedFactor(column, first, from);
+      double weight = 1.0 + approximateBytes(column, start, from);
       weights.merge(space.name(), weight, Double::sum);
+      apart.merge(space.name(), weight * separatedFactor(column, first, from), Double::sum);
     }
     weights.merge(OTHERS, (double) approximateBytes(column, from, to), Double::sum);
+    apart.merge(OTHERS, (double) approximateBytes(column, from, to), Double::sum);
   }
 
-  /** By its first rows, how many times larger a table is than its part of the table files. */
+  /** By its first rows, how many bytes a table has apart for each in table files. Never zero. */
   private double separatedFactor(Column column, byte[] from, byte[] to) {
     if (column != Column.LARGE) {
       return 1;
@@ -215,7 +225,7 @@ public final class DiskUse {
                   key.length + (value.length < Tuning.SEPARATED_BYTES ? value.length : 0));
               return whole.getCount() < SAMPLED_ROWS;
             });
-    return (whole.getSum() + 1.0) / (inline.getSum() + 1.0);
+    return (whole.getSum() - inline.getSum() + 1.0) / (inline.getSum() + 1.0);
   }
 
   private long approximateBytes(Column column, byte[] from, byte[] to) {
