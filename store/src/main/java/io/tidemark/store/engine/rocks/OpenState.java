@@ -409,11 +409,14 @@ final class OpenState implements AutoCloseable {
   }
 
   private void requireReserve() {
-    if (freeBytes.getAsLong() < RESERVE_BYTES + flusher.unflushedBytes()) {
+    long reserve = RESERVE_BYTES + values.neededBytes();
+    if (freeBytes.getAsLong() < reserve + flusher.unflushedBytes()) {
       flusher.flush();
-      if (freeBytes.getAsLong() < RESERVE_BYTES) {
+      if (freeBytes.getAsLong() < reserve) {
         throw new EngineException(
-            EngineException.Kind.DISK_FULL, "the state's disk has under 32 MiB free", null);
+            EngineException.Kind.DISK_FULL,
+            "the state's disk has under %d MiB free".formatted(reserve >> 20),
+            null);
       }
     }
   }

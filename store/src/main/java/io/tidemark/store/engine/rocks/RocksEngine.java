@@ -191,11 +191,13 @@ public final class RocksEngine implements Engine {
   }
 
   /**
-   * How much others must leave free on the disk. Giving up history takes a flush, so a disk without
-   * room for one would stay full.
+   * How much others must leave free on the disk. Giving up history takes a flush and a move of
+   * values, so a disk without room for those would stay full.
    */
   public long neededBytes() {
-    return state.flusher().unflushedBytes() + OpenState.RESERVE_BYTES / 2;
+    return state.flusher().unflushedBytes()
+        + state.values().neededBytes()
+        + OpenState.RESERVE_BYTES / 2;
   }
 
   /**

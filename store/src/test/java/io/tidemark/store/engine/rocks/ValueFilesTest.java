@@ -84,6 +84,25 @@ class ValueFilesTest {
   }
 
   @Test
+  void expiredHistoryLeavesADiskThatHasOnlyWhatTheEngineAskedFor() throws IOException {
+    var options = Rig.SMALLEST.withMemoryBytes(1 << 30).withHistory(Duration.ofHours(1), 1 << 30);
+    rig = new Rig(temp, options);
+    rig.put(DETAILS, "first", "The first buffer ends early.");
+    rig.engine.flush();
+    rig.engine.apply(IntStream.range(0, 6 * KEYS).mapToObj(this::put).toList());
+    rig.engine.flush();
+    write(ALL);
+    rig.freeBytes = rig.engine.neededBytes();
+    long full = bytesOnDisk();
+
+    rig.pass(Duration.ofHours(2));
+    rig.settle();
+
+    assertThat(bytesOnDisk()).isLessThan(full - ALL_BYTES * 9 / 10);
+    assertReadsAsTheModel(rig.engine.position());
+  }
+
+  @Test
   void theFormatChangesOnlyWhenAllowedAndThenForGood() throws IOException {
     rig = Rig.inEarlierFormat(temp, Rig.SMALLEST);
     TxId first = write(ALL);

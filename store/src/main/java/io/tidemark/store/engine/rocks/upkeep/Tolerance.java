@@ -14,6 +14,9 @@ record Tolerance(double beginShare, double endShare, double deadBytes, double de
   /** For a {@link Rush}, if the disk has room. Freeing a byte then moves one, and not three. */
   private static final Tolerance RUSHED = new Tolerance(0.5, 0.4, 1L << 30, 2_000_000);
 
+  /** For values on a disk that is about to stop writes, whatever their moves cost. */
+  static final Tolerance CRAMPED = new Tolerance(0.04, 0.02, 4 << 20, 10_000);
+
   private static final long FEW_FILES = 1000;
 
   static Tolerance of(boolean isRushedWithRoom) {

@@ -7,7 +7,6 @@ import io.tidemark.store.engine.rocks.flush.Flusher;
 import io.tidemark.store.engine.rocks.values.ValueFile;
 import io.tidemark.store.engine.rocks.values.ValueFiles;
 import io.tidemark.store.engine.rocks.values.ValueMove;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -30,6 +29,11 @@ public final class ValueCollector implements AutoCloseable {
 
   /** With less free, files are deleted at once. */
   private static final long AMPLE_BYTES = 2L << 30;
+
+  private static final long CRAMPED_BYTES = 256 << 20;
+
+  /** For the tables and the list that a move writes. */
+  private static final long MARGIN_BYTES = 8 << 20;
 
   private final ExecutorService thread = EngineThreads.yielding("upkeep-values-");
   private final ValueFiles files;
@@ -124,14 +128,14 @@ public final class ValueCollector implements AutoCloseable {
           .forEach(files::letWane);
       return;
     }
-    boolean hasRoom = Tolerance.hasRoom(freeBytes.getAsLong(), files.list().bytes());
-    Tolerance most = Tolerance.of(hasRoom && rush.isOn());
+    long free = freeBytes.getAsLong();
+    boolean hasRoom = Tolerance.hasRoom(free, files.list().bytes());
+    Tolerance most =
+        free < CRAMPED_BYTES ? Tolerance.CRAMPED : Tolerance.of(hasRoom && rush.isOn());
     long live = bytes - dead;
     dead -= hasRoom ? sparedBytes.getAsLong() : 0;
     if (dead > Math.max(most.deadBytes(), (live + dead) * most.beginShare())) {
-      var byLiveShare =
-          Comparator.<ValueFile>comparingDouble(file -> (double) file.liveBytes() / file.keysAt());
-      for (ValueFile file : open.stream().sorted(byLiveShare).toList()) {
+      for (ValueFile file : open.stream().sorted(ValueFile.DEADEST_FIRST).toList()) {
         if (dead > Math.max(most.deadBytes(), (live + dead) * most.endShare())) {
           files.letWane(file);
           dead -= file.deadBytes();
@@ -142,18 +146,18 @@ public final class ValueCollector implements AutoCloseable {
 
   private boolean move() {
     long forgottenThrough = flusher.forgottenThrough();
-    // The write buffers' room is not for copies.
-    long room = (freeBytes.getAsLong() - flusher.unflushedBytes()) / 2 - (16 << 20);
+    List<ValueFile> ready =
+        files.list().files().values().stream()
+            .filter(file -> !files.acceptsHistory(file.number()) && !files.hasOldReaders(file))
+            .filter(file -> file.neededThrough() <= forgottenThrough)
+            .sorted(ValueFile.DEADEST_FIRST)
+            .toList();
+    long room = freeBytes.getAsLong() - flusher.unflushedBytes() - MARGIN_BYTES;
     try (var move = new ValueMove(files)) {
-      for (ValueFile file : files.list().files().values()) {
-        if (!closed
-            && !move.isFull()
-            && !files.acceptsHistory(file.number())
-            && file.neededThrough() <= forgottenThrough
-            && !files.hasOldReaders(file)
-            && file.liveBytes() <= Math.max(0, room)) {
+      for (ValueFile file : ready) {
+        if (!closed && !move.isFull() && file.moveBytes() <= Math.max(0, room)) {
           move.empty(file);
-          room -= file.liveBytes();
+          room -= file.moveBytes();
         }
       }
       if (closed || move.isEmpty()) {

@@ -5,6 +5,7 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.MetaKey;
+import java.util.Comparator;
 import java.util.Locale;
 
 /**
@@ -17,6 +18,10 @@ import java.util.Locale;
  */
 public record ValueFile(
     long number, int keysAt, int bytes, int checksum, long deadBytes, long neededThrough) {
+  /** The order in which files are worth emptying. */
+  public static final Comparator<ValueFile> DEADEST_FIRST =
+      Comparator.comparingDouble(file -> (double) file.liveBytes() / file.keysAt());
+
   static final String PREFIX = "values-";
 
   static String nameOf(long number) {
@@ -40,6 +45,11 @@ public record ValueFile(
 
   public long liveBytes() {
     return keysAt - deadBytes;
+  }
+
+  /** The most that a copy of its live values takes. */
+  public long moveBytes() {
+    return liveBytes() == 0 ? 0 : bytes - deadBytes;
   }
 
   /** With more dead frames, which the history needs up to a sequence number. */

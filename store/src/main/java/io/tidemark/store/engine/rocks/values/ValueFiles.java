@@ -56,6 +56,7 @@ public final class ValueFiles implements AutoCloseable {
       new Semaphore(Tuning.openValueFiles(Platform.openFileLimit()));
   private final AtomicLong lastNumber;
   private volatile ValueList list;
+  private volatile long neededBytes;
   private boolean closed;
 
   /** Deletes the files that the list lacks, as a crash leaves them. */
@@ -63,6 +64,7 @@ public final class ValueFiles implements AutoCloseable {
     this.database = database;
     this.list = ValueList.read(database.live());
     this.lastNumber = new AtomicLong(list.lastNumber());
+    this.neededBytes = neededFor(list);
     list.files().keySet().forEach(this::enter);
     Set<String> listed = list.checksums().keySet();
     try {
@@ -79,6 +81,11 @@ public final class ValueFiles implements AutoCloseable {
 
   public ValueList list() {
     return list;
+  }
+
+  /** The free disk that the first move would take. Without it, expired history could not go. */
+  public long neededBytes() {
+    return neededBytes;
   }
 
   /** Reads from a file that the caller's snapshot holds. */
@@ -117,6 +124,7 @@ public final class ValueFiles implements AutoCloseable {
     ValueList before = list;
     next.files().keySet().stream().filter(n -> !before.files().containsKey(n)).forEach(this::enter);
     list = next;
+    neededBytes = neededFor(next);
     for (long number : before.files().keySet()) {
       if (!next.files().containsKey(number)) {
         release(heldAs(number));
@@ -232,6 +240,14 @@ public final class ValueFiles implements AutoCloseable {
       database.noteDamage(failure);
     }
     return failure;
+  }
+
+  private static long neededFor(ValueList list) {
+    return list.files().values().stream()
+        .filter(file -> file.deadBytes() > 0)
+        .min(ValueFile.DEADEST_FIRST)
+        .map(ValueFile::moveBytes)
+        .orElse(0L);
   }
 
   private void enter(long number) {
