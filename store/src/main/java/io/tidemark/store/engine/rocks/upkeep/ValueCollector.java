@@ -75,8 +75,9 @@ public final class ValueCollector implements AutoCloseable {
     EngineThreads.await(
         thread.submit(
             () -> {
-              while (step(Long.MAX_VALUE)) {
-                Thread.yield();
+              boolean hasMoved = true;
+              while (hasMoved) {
+                hasMoved = step(Long.MAX_VALUE);
               }
             }));
   }
@@ -106,13 +107,11 @@ public final class ValueCollector implements AutoCloseable {
   /** Makes one move, and says whether there was any to make. */
   private boolean step(long mostDeletedBytes) {
     chooseWaning();
-    boolean hasMoved = false;
     try {
-      hasMoved = move();
+      return move();
     } finally {
       files.deleteUnused(mostDeletedBytes);
     }
-    return hasMoved;
   }
 
   private void chooseWaning() {

@@ -145,21 +145,20 @@ public final class ValueFiles implements AutoCloseable {
     }
   }
 
-  /** Deletes about so many bytes of the files that nothing holds, and says whether any are left. */
-  public boolean deleteUnused(long mostBytes) {
+  /** Deletes about so many bytes of the files that nothing holds. */
+  public void deleteUnused(long mostBytes) {
     Path file;
     for (long bytes = 0; bytes < mostBytes && (file = unused.poll()) != null; ) {
       bytes += file.toFile().length();
       var _ = file.toFile().delete(); // Or else the next start does.
     }
-    return !unused.isEmpty();
   }
 
   @Override
   public synchronized void close() {
     closed = true;
     held.values().forEach(this::closeFile);
-    var _ = deleteUnused(Long.MAX_VALUE);
+    deleteUnused(Long.MAX_VALUE);
   }
 
   Database database() {
