@@ -44,8 +44,6 @@ class ValueFilesTest {
   private static final int KEYS = 120;
   private static final int VALUE_BYTES = 50_000;
   private static final long ALL_BYTES = (long) KEYS * VALUE_BYTES;
-  private static final IntPredicate ALL = _ -> true;
-  private static final IntPredicate MOST = key -> key % 10 > 0;
 
   @TempDir Path temp;
   private Rig rig;
@@ -58,8 +56,8 @@ class ValueFilesTest {
   @Test
   void theHistoryCopiesNoValueThatWasFlushedAndIsChargedForIt() {
     open(Duration.ofHours(1), 1 << 30);
-    TxId first = write(ALL);
-    write(ALL);
+    TxId first = writeAll();
+    writeAll();
     rig.restart();
 
     assertThat(new ColumnFiles(rig.engine.state().database(), Column.UNDO).bytes())
@@ -72,9 +70,9 @@ class ValueFilesTest {
   @Test
   void theDiskStaysWithinTheHistorysBudgetAndTheDeadShare() throws IOException {
     open(Duration.ofHours(1), 2 * ALL_BYTES + VALUE_BYTES);
-    TxId first = write(ALL);
+    TxId first = writeAll();
     for (int round = 0; round < 10; round++) {
-      write(MOST);
+      writeMost();
       rig.settle();
       assertThat(bytesOnDisk()).isLessThan(3 * ALL_BYTES + ALL_BYTES / 2 + (4 << 20));
     }
@@ -91,7 +89,7 @@ class ValueFilesTest {
     rig.engine.flush();
     rig.engine.apply(IntStream.range(0, 6 * KEYS).mapToObj(this::put).toList());
     rig.engine.flush();
-    write(ALL);
+    writeAll();
     rig.freeBytes = rig.engine.neededBytes();
     long full = bytesOnDisk();
 
@@ -105,15 +103,15 @@ class ValueFilesTest {
   @Test
   void theFormatChangesOnlyWhenAllowedAndThenForGood() throws IOException {
     rig = Rig.inEarlierFormat(temp, Rig.SMALLEST);
-    TxId first = write(ALL);
+    TxId first = writeAll();
     assertThat(files()).isEmpty();
     assertThat(StateHeader.read(rig.engine.state().database().live()).isNewestFormat()).isFalse();
 
     rig.engine.useNewestFormat();
-    TxId second = write(MOST);
+    TxId second = writeMost();
     rig.restart();
     List<Path> before = files();
-    write(ALL);
+    writeAll();
 
     assertThat(files()).containsAll(before).hasSizeGreaterThan(before.size());
     List.of(first, second, rig.engine.position()).forEach(this::assertReadsAsTheModel);
@@ -122,10 +120,10 @@ class ValueFilesTest {
   @Test
   void aFileStaysWhileAPinNeedsItThoughItWanes() throws IOException {
     open(Duration.ZERO, 1 << 30);
-    TxId pinned = write(ALL);
+    TxId pinned = writeAll();
     List<Path> first = files();
     rig.engine.holdHistory(pinned::seqno);
-    write(MOST);
+    writeMost();
     rig.settle();
     write(key -> key % 20 == 0);
     rig.settle();
@@ -141,9 +139,9 @@ class ValueFilesTest {
   @Test
   void aViewKeepsAnEmptiedFileUntilItCloses() throws IOException {
     open(Duration.ZERO, 1 << 30);
-    write(ALL);
+    writeAll();
     List<Path> first = files();
-    write(MOST);
+    writeMost();
     rig.pass(Duration.ZERO);
     rig.restart();
 
@@ -160,7 +158,7 @@ class ValueFilesTest {
   @Test
   void aRowThatChangesWhileItsValueIsCopiedKeepsItsNewValueAndItsHistory() {
     open(Duration.ofHours(1), 1 << 30);
-    TxId first = write(ALL);
+    TxId first = writeAll();
     rig.commit(writer -> writer.write(key(1), null));
     try (var move = copyOfAllFiles()) {
       write(key -> key % 4 == 0);
@@ -175,7 +173,7 @@ class ValueFilesTest {
   @Test
   void aPriorWhoseValueMovesBeforeItsFlushIsFoundAtItsNewPlace() throws IOException {
     open(Duration.ofHours(1), 1 << 30);
-    TxId first = write(ALL);
+    TxId first = writeAll();
     List<Path> before = files();
     rig.commit(writer -> writer.write(key(KEYS - 1), new byte[1]));
     try (var move = copyOfAllFiles()) {
@@ -192,7 +190,7 @@ class ValueFilesTest {
   @Test
   void aStartDeletesCopiesThatWereNeverListed() throws IOException {
     open(Duration.ZERO, 1 << 30);
-    write(ALL);
+    writeAll();
     int listed = files().size();
     Path left;
     try (var _ = copyOfAllFiles()) {
@@ -210,7 +208,7 @@ class ValueFilesTest {
   @Test
   void aTableOfMovedRowsIsNotOneThatTheLogCanReplace() throws IOException {
     open(Duration.ZERO, 1 << 30);
-    write(ALL);
+    writeAll();
     write(key -> key == 1);
     rig.pass(Duration.ZERO);
     try (var move = copyOfAllFiles()) {
@@ -263,7 +261,7 @@ class ValueFilesTest {
   void readersGetTheirVersionOrTooOldWhileValuesMoveAndFilesGo()
       throws ExecutionException, InterruptedException {
     rig = new Rig(temp, Rig.SMALLEST.withHistory(Duration.ofHours(1), 2 << 20), Set.of());
-    write(ALL);
+    writeAll();
     var done = new AtomicBoolean();
     try (var threads = Executors.newCachedThreadPool()) {
       List<Future<?>> readers =
@@ -315,6 +313,14 @@ class ValueFilesTest {
   private void open(Duration retention, long historyBytes) {
     var options = Rig.SMALLEST.withMemoryBytes(256 << 20).withHistory(retention, historyBytes);
     rig = new Rig(temp.resolve("state"), options);
+  }
+
+  private TxId writeAll() {
+    return write(_ -> true);
+  }
+
+  private TxId writeMost() {
+    return write(key -> key % 10 > 0);
   }
 
   /** Gives some keys new values, and flushes them. */
