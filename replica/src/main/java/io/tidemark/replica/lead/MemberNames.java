@@ -50,8 +50,13 @@ public final class MemberNames {
   }
 
   /** Only an administrator is refused. A node's revocation restores one that is in force. */
+  static boolean concerns(FlatRun run) {
+    return run.envelope().role == ADMIN;
+  }
+
+  /** For a run that this {@link #concerns}. */
   static @Nullable TidemarkException objectionTo(FlatRun run, Membership members) {
-    for (int i = 0; run.envelope().role == ADMIN && i < run.keyCount(); i++) {
+    for (int i = 0; i < run.keyCount(); i++) {
       FlatKey key = run.key(i);
       if (key.isWrite() && SettingsCache.covers(key.array(), key.offset(), key.length())) {
         for (NodeId member : members.members().keySet()) {

@@ -33,7 +33,8 @@ public final class ProposalCodec {
         .build();
   }
 
-  public static Proposal decode(PeerProposal proposal) {
+  /** The result shares the message's bytes, until it tells their lender that it is done. */
+  public static Proposal decode(PeerProposal proposal, Runnable lender) {
     return new Proposal(
         proposal.getTerm(),
         proposal.getBoot(),
@@ -42,7 +43,7 @@ public final class ProposalCodec {
         proposal.getConfirmed(),
         proposal.getUrgent(),
         proposal.getCount(),
-        SharedBytes.of(proposal.getWrites()),
+        new LentBytes(SharedBytes.of(proposal.getWrites()), lender),
         List.of());
   }
 

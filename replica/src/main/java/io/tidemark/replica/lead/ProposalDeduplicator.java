@@ -158,14 +158,14 @@ final class ProposalDeduplicator {
       this.number = number;
     }
 
-    void pass(int index, long seqno) {
+    void pass(int index, int count, long seqno) {
       if (index != passedIndex + passedCount || seqno != passedSeqno + passedCount) {
         endPassed();
         passedIndex = index;
         passedSeqno = seqno;
       }
-      passedCount++;
-      await(seqno);
+      passedCount += count;
+      await(seqno + count - 1);
       asked |= urgent;
       hasNews();
     }

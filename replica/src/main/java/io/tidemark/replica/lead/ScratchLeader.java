@@ -134,7 +134,8 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
 
   private Answers admit(ByteSlice flat, int count) {
     var proposal = new Proposal(head.term(), 0, ++proposals, 1, 0, false, count, flat, List.of());
-    return requireNonNull(proposer.admit(ProposalCodec.decode(ProposalCodec.encode(proposal))));
+    return requireNonNull(
+        proposer.admit(ProposalCodec.decode(ProposalCodec.encode(proposal), () -> {})));
   }
 
   @Override
@@ -163,9 +164,7 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
   private record Answering(Answers answers) implements ProposedWrites.Sender<Slot> {
     @Override
     public void passed(int index, int count, long firstSeqno) {
-      for (int i = 0; i < count; i++) {
-        answers.pass(index + i, firstSeqno + i);
-      }
+      answers.pass(index, count, firstSeqno);
     }
 
     @Override

@@ -322,9 +322,14 @@ public final class WritePath {
     private int submitArrived(Waiting next) {
       Proposal proposal = next.proposal();
       var sender = new Arrived(next.proposalAnswers());
-      return sequencer.submitAll(
-          new ProposedWrites<>(proposal.flat(), proposal.count(), next.arrivedMillis(), sender),
-          preparer);
+      int keys =
+          sequencer.submitAll(
+              new ProposedWrites<>(proposal.flat(), proposal.count(), next.arrivedMillis(), sender),
+              preparer);
+      if (proposal.flat() instanceof LentBytes lent) {
+        lent.giveBack();
+      }
+      return keys;
     }
 
     /** Adds the runs of this node's own proposal, and returns how many keys they have. */
@@ -363,7 +368,9 @@ public final class WritePath {
 
     @Override
     public @Nullable TidemarkException objectionTo(FlatRun run) {
-      return MemberNames.objectionTo(run, consensus.membership());
+      return MemberNames.concerns(run)
+          ? MemberNames.objectionTo(run, consensus.membership())
+          : null;
     }
 
     @Override
@@ -374,7 +381,7 @@ public final class WritePath {
       switch (outcome) {
         case Outcome.Applied applied
             when applied.result() == slot.proposed && !applied.duplicate() ->
-            proposalAnswers.pass(slot.index, applied.id().seqno());
+            proposalAnswers.pass(slot.index, 1, applied.id().seqno());
         case Outcome.Applied applied -> {
           proposalAnswers.await(applied.id().seqno());
           proposalAnswers.decide(slot.index, slot.caller, outcome);
@@ -496,9 +503,7 @@ public final class WritePath {
       @Override
       public void passed(int index, int count, long firstSeqno) {
         decisions++;
-        for (int i = 0; i < count; i++) {
-          answers.pass(index + i, firstSeqno + i);
-        }
+        answers.pass(index, count, firstSeqno);
       }
 
       @Override
