@@ -154,6 +154,14 @@ public final class Store {
     return backlog.drainTo(engine);
   }
 
+  /**
+   * Drain thread: does most of the next {@link #drain}'s work on what is committed so far, and says
+   * whether that drain can still wait.
+   */
+  public boolean prepareDrain() {
+    return backlog.prepareIn(engine);
+  }
+
   /** The last transaction applied. */
   public TxId head() {
     return window.view().head();

@@ -1,5 +1,6 @@
 package io.tidemark.server.node;
 
+import io.tidemark.store.DrainTurns;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.replica.Replica;
@@ -21,9 +22,6 @@ import org.slf4j.LoggerFactory;
 final class DiskThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskThreads.class);
 
-  /** Each drain coalesces this much time's writes. */
-  private static final long DRAIN_NANOS = Duration.ofMillis(200).toNanos();
-
   private static final long UPKEEP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FULL_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -34,7 +32,7 @@ final class DiskThreads implements AutoCloseable {
 
   private final Storage storage;
   private final DiskSpaceGuard spaceGuard;
-  private final Store store;
+  private final DrainTurns drainTurns;
   private final CoreThread core;
   private final LongSupplier transfersNeedAfter;
   private final LongSupplier archiveNeedsAfter;
@@ -58,7 +56,7 @@ final class DiskThreads implements AutoCloseable {
       Consumer<Throwable> onFailure) {
     this.storage = storage;
     this.spaceGuard = new DiskSpaceGuard(storage);
-    this.store = store;
+    this.drainTurns = new DrainTurns(store, System::nanoTime);
     this.core = core;
     this.archiveNeedsAfter = archiveNeedsAfter;
     this.transfersNeedAfter = transfersNeedAfter;
@@ -153,9 +151,9 @@ final class DiskThreads implements AutoCloseable {
         nextUpkeepNanos = startNanos + UPKEEP_NANOS;
         storage.engine().maintain();
       }
-      boolean more = store.drain();
+      long restNanos = drainTurns.step();
       engineFull = false;
-      return more ? 0 : Math.max(0, DRAIN_NANOS - (System.nanoTime() - startNanos));
+      return restNanos;
     } catch (EngineException e) {
       if (FailureKind.of(e) != FailureKind.DISK_FULL
           || spaceGuard.isMissedByTheEngine(startNanos)) {
