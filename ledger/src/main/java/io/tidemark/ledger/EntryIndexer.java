@@ -58,10 +58,10 @@ final class EntryIndexer implements RecordIndexer {
     }
     int end = key.length - RecordKey.STAMP_BYTES;
     byte[] names = value.array();
-    postings.list(join(key, 0, payee, '/', names, from), -amount);
-    postings.list(join(key, payee, end, '/', names, to), amount);
-    postings.add(join(key, 0, payee, ',', names, currency), -amount);
-    postings.add(join(key, payee, end, ',', names, currency), amount);
+    postings.list(join(postings, key, 0, payee, '/', names, from), -amount);
+    postings.list(join(postings, key, payee, end, '/', names, to), amount);
+    postings.add(join(postings, key, 0, payee, ',', names, currency), -amount);
+    postings.add(join(postings, key, payee, end, ',', names, currency), amount);
     if (reference >= 0) {
       long hash = hashAt(names, reference);
       postings.list(References.tableKey(Tables.PAYMENTS, hash), 0);
@@ -85,13 +85,13 @@ final class EntryIndexer implements RecordIndexer {
       postings.list(References.tableKey(Tables.NETTINGS, hash), 0);
       postings.list(References.bankKey(key, 0, end, hash), 0);
     }
-    Bytes bank = join(key, 0, end, ',', names, in.skipName());
+    int currency = in.skipName();
     for (long legs = in.number(); legs > 0; legs--) {
-      Bytes account = join(key, 0, end, '/', names, in.skipName());
+      Bytes account = join(postings, key, 0, end, '/', names, in.skipName());
       long amount = in.number();
       postings.date(date);
       postings.list(account, amount);
-      postings.add(bank, amount);
+      postings.add(join(postings, key, 0, end, ',', names, currency), amount);
     }
   }
 
@@ -101,10 +101,10 @@ final class EntryIndexer implements RecordIndexer {
 
   /** A {@code BANK/} of the key with another separator, and the name at a place in the value. */
   private static Bytes join(
-      byte[] key, int start, int end, char separator, byte[] value, int name) {
+      Postings postings, byte[] key, int start, int end, char separator, byte[] value, int name) {
     int bankLength = end - start;
     int nameLength = Byte.toUnsignedInt(value[name]);
-    byte[] joined = new byte[bankLength + nameLength];
+    byte[] joined = postings.arrayForKey(bankLength + nameLength);
     System.arraycopy(key, start, joined, 0, bankLength);
     joined[bankLength - 1] = (byte) separator;
     System.arraycopy(value, name + 1, joined, bankLength, nameLength);

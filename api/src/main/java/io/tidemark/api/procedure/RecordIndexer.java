@@ -13,6 +13,7 @@ public interface RecordIndexer {
   /** Change it whenever a row would be posted otherwise. Every node then rebuilds its index. */
   int version();
 
+  /** Do not keep the key or the value, whose arrays may be used again for the next row. */
   void index(Table table, Bytes key, Bytes value, Postings postings);
 
   /** Takes what one row adds to the index. Keys have 1 to {@link #KEY_BYTES} bytes. */
@@ -28,5 +29,13 @@ public interface RecordIndexer {
 
     /** Gives the row's date, for {@link RecordIndex#markBefore}. */
     void date(long millis);
+
+    /**
+     * An array to fill with the next key, which is cheaper than a new one. It may hold anything, and
+     * is taken back at the next call of this method, or the row's end.
+     */
+    default byte[] arrayForKey(int length) {
+      return new byte[length];
+    }
   }
 }

@@ -254,7 +254,10 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
     }
 
     @Override
-    public void index(Table table, Bytes key, Bytes value, Postings postings) {
+    public void index(Table table, Bytes lentKey, Bytes lentValue, Postings postings) {
+      // A jar may keep them, and a call that was given up may still be reading them.
+      Bytes key = Bytes.copyOf(lentKey.array());
+      Bytes value = Bytes.copyOf(lentValue.array());
       collect(
           guard,
           key,

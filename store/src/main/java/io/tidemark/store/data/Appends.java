@@ -87,6 +87,16 @@ public final class Appends {
         at < 0 ? keys : payload, at < 0 ? ~at : at, places[row * NUMBERS + VALUE_LENGTH]);
   }
 
+  /**
+   * Brings rows that have left the processor's cache back, all at once. Reading them would otherwise
+   * wait for memory row by row.
+   */
+  public void prefetch() {
+    if (Words.touch(keys) + Words.touch(payload) == Integer.MIN_VALUE) {
+      Thread.onSpinWait(); // Harmless, and keeps the compiler from dropping the reads.
+    }
+  }
+
   /** A copy of the row's value. */
   public Versioned version(int row) {
     return new Versioned(term, seqno(row), value(row, new ByteSlice()).toArray());

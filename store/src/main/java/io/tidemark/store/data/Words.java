@@ -20,6 +20,9 @@ public final class Words {
   private static final int SHORT_BYTES = 4 * Long.BYTES;
   private static final int NAME_BYTES = 2 * Long.BYTES;
 
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MOST_TOUCHED_BYTES = 512 << 10;
+
   private Words() {}
 
   /** The first eight of at least one byte, the first least significant, and zeros if they end. */
@@ -99,6 +102,18 @@ public final class Words {
     return ((long) WORD.get(one, from) ^ (long) WORD.get(other, otherFrom))
         | ((long) WORD.get(one, from + Long.BYTES)
             ^ (long) WORD.get(other, otherFrom + Long.BYTES));
+  }
+
+  /**
+   * Reads a byte of each cache line, as far as the processor's cache would keep them. The caller
+   * must use the result, which means nothing.
+   */
+  public static int touch(byte[] array) {
+    int sum = 0;
+    for (int at = 0; at < Math.min(array.length, MOST_TOUCHED_BYTES); at += CACHE_LINE_BYTES) {
+      sum += array[at];
+    }
+    return sum;
   }
 
   /** The bits that {@link #head} keeps. */

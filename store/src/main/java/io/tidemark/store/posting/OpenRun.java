@@ -42,6 +42,9 @@ final class OpenRun implements PostingRun {
   private final long after;
   private final RecordIndexer indexer;
   private final Sink sink = new Sink();
+  private final LentArrays lentKeys = new LentArrays();
+  private final LentArrays lentValues = new LentArrays();
+  private final LentArrays lentNames = new LentArrays();
   private volatile long through;
 
   /** In the order of their hashes. */
@@ -114,13 +117,15 @@ final class OpenRun implements PostingRun {
   synchronized void addAll(Appends rows, long afterSeqno, RecordTables tables) {
     var key = new ByteSlice();
     var value = new ByteSlice();
+    rows.prefetch();
     for (int row = rows.firstAbove(afterSeqno); row < rows.count(); row++) {
       RecordTables.Known known = tables.of(rows.key(row, key));
       if (known != null) {
+        rows.value(row, value);
         add(
             known.table,
-            known.userKey(key),
-            Bytes.wrap(rows.value(row, value).toArray()),
+            lentKeys.copy(key.array(), key.offset() + known.prefixLength(), key.end()),
+            lentValues.copy(value.array(), value.offset(), value.end()),
             rows.term());
       }
     }
@@ -148,7 +153,8 @@ final class OpenRun implements PostingRun {
     rowValue = value;
     term = rowTerm;
     seqno = rowSeqno;
-    numberAndTag = RecordKey.number(key) << Character.SIZE | Place.tagOf(RecordKey.owner(key));
+    Bytes owner = lentNames.copy(key.array(), 0, key.length() - RecordKey.STAMP_BYTES);
+    numberAndTag = RecordKey.number(key) << Character.SIZE | Place.tagOf(owner);
     logsOfRow = 0;
     indexer.index(rowTable, key, value, sink);
     Limits.require(
@@ -274,6 +280,11 @@ final class OpenRun implements PostingRun {
     @Override
     public void date(long millis) {
       dateMillis = millis;
+    }
+
+    @Override
+    public byte[] arrayForKey(int length) {
+      return lentNames.ofLength(length).array();
     }
 
     private static byte[] checked(Bytes key) {

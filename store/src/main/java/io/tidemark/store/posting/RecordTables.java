@@ -1,6 +1,5 @@
 package io.tidemark.store.posting;
 
-import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
@@ -25,9 +24,8 @@ final class RecordTables {
       this.mask = Words.mask(prefix.length);
     }
 
-    Bytes userKey(ByteSlice stored) {
-      int from = stored.offset() + prefix.length;
-      return Bytes.wrap(Arrays.copyOfRange(stored.array(), from, stored.end()));
+    int prefixLength() {
+      return prefix.length;
     }
 
     private boolean begins(ByteSlice key) {

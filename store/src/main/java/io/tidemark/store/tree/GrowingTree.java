@@ -22,6 +22,7 @@ public final class GrowingTree {
   private final LeafHasher hasher;
   private final ByteSlice key = new ByteSlice();
   private final ByteSlice value = new ByteSlice();
+  private final long[] places = new long[LeafHasher.MOST_SALTS];
   private final byte[] leaf = new byte[MerkleHashes.BYTES];
 
   /** The last one is open. */
@@ -80,10 +81,17 @@ public final class GrowingTree {
         hashedSeqno);
     bytesRead += batch.payload().length;
     Appends rows = AppendFinder.rowsOf(batch);
-    for (int row = rows.firstAbove(hashedSeqno); row < rows.count(); row++) {
-      long place = Tile.place(rows.seqno(row), rows.number(row));
-      hasher.hash(rows.key(row, key), rows.value(row, value), batch.term(), place, leaf);
-      add(leaf, place);
+    rows.prefetch();
+    for (int from = rows.firstAbove(hashedSeqno); from < rows.count(); from += places.length) {
+      int count = Math.min(places.length, rows.count() - from);
+      for (int i = 0; i < count; i++) {
+        places[i] = Tile.place(rows.seqno(from + i), rows.number(from + i));
+      }
+      hasher.makeSalts(batch.term(), places, count);
+      for (int i = 0; i < count; i++) {
+        hasher.hash(rows.key(from + i, key), rows.value(from + i, value), i, leaf);
+        add(leaf, places[i]);
+      }
     }
     value.setAbsent();
     hashedSeqno = Math.max(hashedSeqno, batch.lastSeqno());

@@ -19,6 +19,8 @@ import javax.crypto.spec.SecretKeySpec;
  * term again, so no salt is used twice. One thread.
  */
 final class LeafHasher {
+  static final int MOST_SALTS = 64;
+
   private static final int HASH = MerkleHashes.BYTES;
   private static final int SALT = RowProof.SALT_BYTES;
 
@@ -27,12 +29,14 @@ final class LeafHasher {
 
   private final MessageDigest sha256 = MerkleHashes.newDigest();
   private final Cipher aes;
-  private final ByteBuffer termAndPlace = ByteBuffer.allocate(SALT);
+  private final ByteBuffer termsAndPlaces = ByteBuffer.allocate(MOST_SALTS * SALT);
+  private final byte[] salts = new byte[MOST_SALTS * SALT];
+  private long term;
 
   /** Copying a row here costs less than giving it to the digest in parts. */
   private ByteBuffer leaf = ByteBuffer.allocate(4096);
 
-  @SuppressWarnings("InsecureCryptoUsage") // One block, as a keyed function. Nothing is decrypted.
+  @SuppressWarnings("InsecureCryptoUsage") // Each block by itself, as a keyed function. Nothing is decrypted.
   LeafHasher(Bytes secret) {
     try {
       aes = Cipher.getInstance("AES/ECB/NoPadding");
@@ -42,20 +46,33 @@ final class LeafHasher {
     }
   }
 
-  /** Writes the hash of the row's leaf. */
-  void hash(ByteSlice key, ByteSlice value, long term, long place, byte[] target) {
+  /** Begins some rows of one term. Many salts take hardly longer than one. */
+  void makeSalts(long rowsTerm, long[] places, int count) {
+    term = rowsTerm;
+    termsAndPlaces.clear();
+    for (int i = 0; i < count; i++) {
+      termsAndPlaces.putLong(term).putLong(places[i]);
+    }
+    try {
+      aes.update(termsAndPlaces.array(), 0, count * SALT, salts, 0);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("the salts have no room", e);
+    }
+  }
+
+  /** Writes the hash of the leaf of one of those rows. */
+  void hash(ByteSlice key, ByteSlice value, int row, byte[] target) {
     if (leaf.capacity() < FIXED_BYTES + key.length() + value.length()) {
       leaf = ByteBuffer.allocate(2 * (FIXED_BYTES + key.length() + value.length()));
     }
-    termAndPlace.putLong(0, term).putLong(Long.BYTES, place);
     // A stored key is a family's byte, the table's name, a zero and the user's key.
     int prefix = Space.prefixLength(key.array(), key.offset());
-    leaf.position(1 + SALT).put(key.array(), key.offset() + 1, prefix - 1);
+    leaf.position(1).put(salts, row * SALT, SALT);
+    leaf.put(key.array(), key.offset() + 1, prefix - 1);
     leaf.putLong(term).putInt(key.length() - prefix);
     leaf.put(key.array(), key.offset() + prefix, key.length() - prefix);
     leaf.put(value.array(), value.offset(), value.length());
     try {
-      aes.update(termAndPlace.array(), 0, SALT, leaf.array(), 1);
       sha256.update(leaf.array(), 0, leaf.position());
       sha256.digest(target, 0, HASH);
     } catch (GeneralSecurityException e) {
@@ -66,7 +83,8 @@ final class LeafHasher {
   Bytes hash(AppendedRows.Appended row) {
     byte[] hash = new byte[HASH];
     ByteSlice value = ByteSlice.of(row.stored().value());
-    hash(ByteSlice.of(row.key()), value, row.stored().term(), Tile.placeOf(row.key()), hash);
+    makeSalts(row.stored().term(), new long[] {Tile.placeOf(row.key())}, 1);
+    hash(ByteSlice.of(row.key()), value, 0, hash);
     return Bytes.wrap(hash);
   }
 

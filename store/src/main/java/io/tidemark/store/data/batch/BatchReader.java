@@ -41,8 +41,6 @@ public final class BatchReader {
 
   private static final int FAMILIES = Family.values().length;
   private static final int MADE_VALUES_BYTES = 2048;
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int MOST_PREFETCHED_BYTES = 512 << 10;
 
   private final ByteReader in = new ByteReader();
   private final Slices spaces = new Slices();
@@ -147,12 +145,7 @@ public final class BatchReader {
    * otherwise wait for one cache line after another.
    */
   public BatchReader openCold(TxBatch batch) {
-    byte[] payload = batch.payload();
-    int touched = 0;
-    for (int at = 0; at < Math.min(payload.length, MOST_PREFETCHED_BYTES); at += CACHE_LINE_BYTES) {
-      touched += payload[at];
-    }
-    prefetchSink += touched;
+    prefetchSink += Words.touch(batch.payload());
     return open(batch);
   }
 

@@ -305,7 +305,7 @@ public final class RecordWriter implements AutoCloseable {
       return OwnerFilters.Owners.all();
     }
     var owners = new OwnerFilters.Owners();
-    growing.index().ownersInOrder().forEach(each -> owners.add(each.marked, each.marked.length));
+    growing.index().forEachOwner(marked -> owners.add(marked, marked.length));
     return owners;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.recordformat;
 
+import java.util.function.Consumer;
 import io.tidemark.api.Bytes;
 import io.tidemark.store.engine.Halving;
 import io.tidemark.store.engine.ScanRange;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GrowingIndex implements FileIndex {
   /** A marked owner, and the indexes of its rows. */
-  public static final class Owner {
-    public final byte[] marked;
+  private static final class Owner {
+    private final byte[] marked;
     private int[] rows = new int[4];
     private int count;
     private int bytes;
@@ -89,11 +90,20 @@ public final class GrowingIndex implements FileIndex {
   }
 
   /** At least those that it had when the owner was found. */
-  synchronized RowList rowsOf(Owner owner) {
+  private synchronized RowList rowsOf(Owner owner) {
     return new RowList(owner.rows, owner.count, grouped.stamps(), grouped.offsets());
   }
 
-  public List<Owner> ownersInOrder() {
+  RowsByOwner byOwner() {
+    return new RowsByOwner(table.published());
+  }
+
+  /** Gives each marked owner, in no order. */
+  public void forEachOwner(Consumer<byte[]> action) {
+    table.published().forEachOwnerFrom(0, action);
+  }
+
+  private List<Owner> ownersInOrder() {
     synchronized (sorting) {
       List<Owner> added;
       synchronized (this) {

@@ -9,7 +9,7 @@ import java.util.Arrays;
 public final class IndexEncoder {
   private static final int LEAF_BYTES = 4096;
   private static final int BYTES_BETWEEN_SAMPLES = 64 << 10;
-  private static final int PREFETCHED = 64;
+  private static final int PREFETCHED = 128;
 
   private final RecordFileId id;
   private final ByteWriter out;
@@ -33,10 +33,10 @@ public final class IndexEncoder {
   /** All that follows the file's rows, but for its last checksum. */
   public static ByteWriter encode(RecordFileId id, GrowingIndex index, Phrases phrases) {
     var encoder = new IndexEncoder(id, Long.BYTES * index.rows().count());
-    for (GrowingIndex.Owner owner : index.ownersInOrder()) {
-      GrowingIndex.RowList rows = index.rowsOf(owner);
-      for (int row = 0; row < rows.count(); ) {
-        row = encoder.putGroup(owner.marked, rows, row);
+    RowsByOwner all = index.byOwner();
+    for (int owner = 0, row = 0; owner < all.ownerCount(); owner++) {
+      while (row < all.end(owner)) {
+        row = encoder.putGroup(all.owner(owner), all.rows(), row, all.end(owner));
       }
     }
     encoder.endLeaf();
@@ -45,7 +45,7 @@ public final class IndexEncoder {
   }
 
   /** Puts an owner's rows from one on, until the leaf is full, and returns where it ended. */
-  private int putGroup(byte[] owner, GrowingIndex.RowList rows, int first) {
+  private int putGroup(byte[] owner, GrowingIndex.RowList rows, int first, int end) {
     int shared = leafRowBytes == 0 ? 0 : Arrays.mismatch(lastOwner, owner);
     if (leafRowBytes == 0) {
       leafStart = RecordFrames.begin(out);
@@ -74,7 +74,7 @@ public final class IndexEncoder {
       leafRowBytes += rows.length(row);
       seqno = Place.seqnoOf(stamp);
       offset = rows.offset(row++);
-    } while (row < rows.count() && entries.size() < room);
+    } while (row < end && entries.size() < room);
     out.putSized(entries.array(), 0, entries.size());
     if (entries.size() >= room) {
       endLeaf();
