@@ -31,8 +31,8 @@ public interface RecordIndexer {
     void date(long millis);
 
     /**
-     * An array to fill with the next key, which is cheaper than a new one. It may hold anything, and
-     * is taken back at the next call of this method, or the row's end.
+     * An array to fill with the next key, which is cheaper than a new one. It may hold anything,
+     * and is taken back at the next call of this method, or the row's end.
      */
     default byte[] arrayForKey(int length) {
       return new byte[length];

@@ -1,10 +1,10 @@
 package io.tidemark.server.node;
 
-import io.tidemark.store.DrainTurns;
 import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.status.WriteStage;
+import io.tidemark.store.DrainTurns;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Scheduler;

@@ -242,7 +242,7 @@ class GuardedApplicationTest {
     }
   }
 
-  private record Comparing(List<Table> tables, List<Table> given)
+  private record Comparing(List<Table> tables, List<Table> given, List<Bytes> kept)
       implements Application, RecordIndexer {
     @Override
     public String name() {
@@ -267,6 +267,7 @@ class GuardedApplicationTest {
     @Override
     public void index(Table table, Bytes key, Bytes value, Postings postings) {
       given.add(table);
+      kept.addAll(List.of(key, value));
     }
 
     @Override
@@ -279,7 +280,7 @@ class GuardedApplicationTest {
   @SuppressWarnings("NullAway") // The indexer posts nothing.
   void totalsAndTheIndexerGetTheApplicationsOwnTable() {
     Table fees = Table.of("fees", Table.Layout.RECORD).readableBy((_, _, _) -> true);
-    var code = new Comparing(List.of(fees), new ArrayList<>());
+    var code = new Comparing(List.of(fees), new ArrayList<>(), new ArrayList<>());
     var guarded = new GuardedApplication(code, LOADER);
     Table ofNode = guarded.tables().getFirst();
 
@@ -287,6 +288,21 @@ class GuardedApplicationTest {
     guarded.recordIndexer().index(ofNode, KEY, KEY, null);
 
     assertThat(code.given()).hasSize(2).allSatisfy(each -> assertThat(each).isSameAs(fees));
+  }
+
+  @Test
+  @SuppressWarnings("NullAway") // The indexer posts nothing.
+  void aJarsIndexerMayKeepARowThoughTheNodeUsesItsArraysAgain() {
+    Table fees = Table.of("fees", Table.Layout.RECORD);
+    var code = new Comparing(List.of(fees), new ArrayList<>(), new ArrayList<>());
+    byte[] lent = {1};
+
+    new GuardedApplication(code, LOADER)
+        .recordIndexer()
+        .index(fees, Bytes.wrap(lent), Bytes.wrap(lent), null);
+    lent[0] = 2;
+
+    assertThat(code.kept()).hasSize(2).containsOnly(Bytes.wrap(new byte[] {1}));
   }
 
   private record OneProcedure(String name, Procedure.Body<String> body) implements Application {

@@ -88,8 +88,8 @@ public final class Appends {
   }
 
   /**
-   * Brings rows that have left the processor's cache back, all at once. Reading them would otherwise
-   * wait for memory row by row.
+   * Brings rows that have left the processor's cache back, all at once. Reading them would
+   * otherwise wait for memory row by row.
    */
   public void prefetch() {
     if (Words.touch(keys) + Words.touch(payload) == Integer.MIN_VALUE) {

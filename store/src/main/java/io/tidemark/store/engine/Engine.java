@@ -8,9 +8,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Holds committed state. {@link #apply}, {@link #prepare}, {@link #maintain} and {@link #replaceWith} belong to one
- * thread at a time, the drain thread, and may wait for the disk. Any thread may call the rest.
- * Whatever touches the disk may throw {@link EngineException}.
+ * Holds committed state. {@link #apply}, {@link #prepare}, {@link #maintain} and {@link
+ * #replaceWith} belong to one thread at a time, the drain thread, and may wait for the disk. Any
+ * thread may call the rest. Whatever touches the disk may throw {@link EngineException}.
  */
 public interface Engine extends AutoCloseable {
   /**

@@ -124,7 +124,7 @@ final class OpenRun implements PostingRun {
         rows.value(row, value);
         add(
             known.table,
-            lentKeys.copy(key.array(), key.offset() + known.prefixLength(), key.end()),
+            known.userKey(key, lentKeys),
             lentValues.copy(value.array(), value.offset(), value.end()),
             rows.term());
       }

@@ -1,5 +1,6 @@
 package io.tidemark.store.posting;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
@@ -24,8 +25,8 @@ final class RecordTables {
       this.mask = Words.mask(prefix.length);
     }
 
-    int prefixLength() {
-      return prefix.length;
+    Bytes userKey(ByteSlice stored, LentArrays arrays) {
+      return arrays.copy(stored.array(), stored.offset() + prefix.length, stored.end());
     }
 
     private boolean begins(ByteSlice key) {

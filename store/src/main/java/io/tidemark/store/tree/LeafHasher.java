@@ -36,7 +36,8 @@ final class LeafHasher {
   /** Copying a row here costs less than giving it to the digest in parts. */
   private ByteBuffer leaf = ByteBuffer.allocate(4096);
 
-  @SuppressWarnings("InsecureCryptoUsage") // Each block by itself, as a keyed function. Nothing is decrypted.
+  @SuppressWarnings(
+      "InsecureCryptoUsage") // Each block by itself, as a keyed function. Nothing is decrypted.
   LeafHasher(Bytes secret) {
     try {
       aes = Cipher.getInstance("AES/ECB/NoPadding");

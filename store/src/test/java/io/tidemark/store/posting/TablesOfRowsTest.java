@@ -23,7 +23,7 @@ class TablesOfRowsTest {
 
     for (Table table : own) {
       assertThat(tables.of(keyIn(table)).table).isEqualTo(table);
-      assertThat(tables.of(keyIn(table)).userKey(keyIn(table))).isEqualTo(KEY);
+      assertThat(tables.of(keyIn(table)).userKey(keyIn(table), new LentArrays())).isEqualTo(KEY);
     }
     assertThat(tables.of(keyIn(Table.of("payouts.late", Table.Layout.RECORD)))).isNull();
     assertThat(tables.of(keyIn(Table.of("pay", Table.Layout.APPEND)))).isNull();

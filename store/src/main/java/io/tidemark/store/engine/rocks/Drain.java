@@ -105,7 +105,9 @@ final class Drain implements AutoCloseable {
     }
   }
 
-  /** A piece that takes further batches. One that has failed, or is never ended, closes its buffer. */
+  /**
+   * A piece that takes further batches. One that has failed, or is never ended, closes its buffer.
+   */
   final class OpenPiece {
     private final WriteBuffer buffer;
     private final RowWriter rows;

@@ -33,7 +33,7 @@ final class Pace {
   /** Counts work that is done, and waits until more is due. */
   void advance(int bytes) {
     long restNanos = restAfter(bytes, System.nanoTime());
-    if (restNanos >= LEAST_REST_NANOS) {
+    if (restNanos > 0) {
       boolean _ = Uninterruptibles.awaitUninterruptibly(hurried, Duration.ofNanos(restNanos));
     }
   }
@@ -44,6 +44,6 @@ final class Pace {
     }
     dueNanos += (long) ((double) (endNanos - dueNanos) * bytes / Math.max(bytes, leftBytes));
     leftBytes -= bytes;
-    return dueNanos - nowNanos;
+    return dueNanos - nowNanos < LEAST_REST_NANOS ? 0 : dueNanos - nowNanos;
   }
 }

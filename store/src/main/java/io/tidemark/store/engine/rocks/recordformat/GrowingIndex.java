@@ -1,6 +1,5 @@
 package io.tidemark.store.engine.rocks.recordformat;
 
-import java.util.function.Consumer;
 import io.tidemark.api.Bytes;
 import io.tidemark.store.engine.Halving;
 import io.tidemark.store.engine.ScanRange;
@@ -11,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
