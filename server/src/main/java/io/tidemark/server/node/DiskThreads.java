@@ -4,7 +4,6 @@ import io.tidemark.log.Log;
 import io.tidemark.log.LogPosition;
 import io.tidemark.replica.Replica;
 import io.tidemark.replica.status.WriteStage;
-import io.tidemark.store.DrainTurns;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.Scheduler;
@@ -56,7 +55,7 @@ final class DiskThreads implements AutoCloseable {
       Consumer<Throwable> onFailure) {
     this.storage = storage;
     this.spaceGuard = new DiskSpaceGuard(storage);
-    this.drainTurns = new DrainTurns(store, System::nanoTime);
+    this.drainTurns = new DrainTurns(store::prepareDrain, store::drain, System::nanoTime);
     this.core = core;
     this.archiveNeedsAfter = archiveNeedsAfter;
     this.transfersNeedAfter = transfersNeedAfter;

@@ -10,6 +10,7 @@ import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
+import io.tidemark.store.os.LentArrays;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -5,6 +5,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Words;
+import io.tidemark.store.os.LentArrays;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

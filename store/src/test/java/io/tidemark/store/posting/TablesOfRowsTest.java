@@ -6,6 +6,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.os.LentArrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

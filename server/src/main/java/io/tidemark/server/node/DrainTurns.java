@@ -1,4 +1,4 @@
-package io.tidemark.store;
+package io.tidemark.server.node;
 
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
  * showing makes a layer that scans must look into. Done all at once, that much work would slow the
  * write path's threads for long enough to build up a queue (journal/even-work.md).
  */
-public final class DrainTurns {
+final class DrainTurns {
   private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
   private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
 
@@ -23,10 +23,12 @@ public final class DrainTurns {
   private long busyNanos;
   private long gapNanos = PERIOD_NANOS;
 
-  public DrainTurns(Store store, LongSupplier clock) {
-    this(store::prepareDrain, store::drain, clock);
-  }
-
+  /**
+   * Takes the two kinds of turn.
+   *
+   * @param prepare says whether the drain can still wait
+   * @param drain says whether it has left some for the next
+   */
   DrainTurns(BooleanSupplier prepare, BooleanSupplier drain, LongSupplier clock) {
     this.prepare = prepare;
     this.drain = drain;
@@ -35,7 +37,7 @@ public final class DrainTurns {
   }
 
   /** Takes a turn, and returns how many nanoseconds may pass before the next. */
-  public long step() {
+  long step() {
     long startNanos = clock.getAsLong();
     boolean drains = startNanos - dueNanos >= 0 || !prepare.getAsBoolean();
     if (drains && drain.getAsBoolean()) {

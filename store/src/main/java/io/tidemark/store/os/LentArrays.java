@@ -1,4 +1,4 @@
-package io.tidemark.store.posting;
+package io.tidemark.store.os;
 
 import io.tidemark.api.Bytes;
 import java.util.Arrays;
@@ -7,18 +7,18 @@ import java.util.Arrays;
  * Arrays of exact lengths, each of which is lent until the next is asked for. A new one would be
  * garbage at once, and reading what was just written to it waits for memory. One thread.
  */
-final class LentArrays {
+public final class LentArrays {
   private static final int SLOTS = 256;
   private static final int MOST_KEPT_BYTES = 4096;
 
   private final Bytes[] kept = new Bytes[SLOTS];
 
-  LentArrays() {
+  public LentArrays() {
     Arrays.fill(kept, Bytes.EMPTY);
   }
 
   /** It holds anything. */
-  Bytes ofLength(int length) {
+  public Bytes ofLength(int length) {
     Bytes lent = kept[length % SLOTS];
     if (lent.length() != length) {
       lent = Bytes.wrap(new byte[length]);
@@ -27,7 +27,7 @@ final class LentArrays {
     return lent;
   }
 
-  Bytes copy(byte[] array, int from, int to) {
+  public Bytes copy(byte[] array, int from, int to) {
     Bytes lent = ofLength(to - from);
     System.arraycopy(array, from, lent.array(), 0, to - from);
     return lent;

@@ -1,4 +1,4 @@
-package io.tidemark.store;
+package io.tidemark.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
