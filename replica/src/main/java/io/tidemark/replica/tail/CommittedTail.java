@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The node's one cursor over the newly committed log. It decodes what its readers have lately asked
- * for, keeps the last few spans for them to share, and wakes those whom a span concerns.
+ * for, keeps the last seconds' spans for them to share, and wakes those whom a span concerns.
  *
  * <p>It waits for no reader and knows of none that is busy. One that falls behind finds its spans
  * gone, and reads the log for itself until it has caught up. While nobody asks, the cursor rests.
@@ -27,10 +27,14 @@ public final class CommittedTail {
   /** Readers are woken at least this often. It is also longer than an election takes. */
   public static final Duration HEARTBEAT = Duration.ofSeconds(2);
 
-  /** Spans are small objects by the thousand, so keeping more would lengthen collections. */
-  static final int MOST_SPANS = 16;
+  /**
+   * The spans that a node keeps. They last for over two seconds at the peak, so a feed that is held
+   * up, or comes from another node, need not read the log. That costs several times as much.
+   */
+  public static final long USUAL_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 20);
 
-  private static final long MOST_BYTES = 2L * MOST_SPANS * DecodedSpan.BYTES;
+  /** Live readers are in the newest few spans, so only those keep their events' messages. */
+  static final int SHARING_SPANS = 4;
 
   /** After this many owners their numbering begins again, and readers ask their rules afresh. */
   private static final int MOST_OWNERS = 10_000;
@@ -43,6 +47,7 @@ public final class CommittedTail {
 
   private final LogReader log;
   private final CommitQueue commits;
+  private final long mostBytes;
   private final Deque<DecodedSpan> spans = new ArrayDeque<>();
   private final ReplayedSpans replayed = new ReplayedSpans(24L * DecodedSpan.BYTES);
   private final ReplayedSpans exported = new ReplayedSpans(8L * DecodedSpan.BYTES);
@@ -56,10 +61,13 @@ public final class CommittedTail {
 
   private Selection decoded = Selection.NOTHING;
 
+  private long bytes;
   private long heartbeatAtNanos;
   private OwnerNumbers owners = new OwnerNumbers();
 
-  public CommittedTail(LogReader log, CommitQueue commits, long nowNanos) {
+  /** It keeps spans that weigh up to {@code mostBytes}, and always the newest. */
+  public CommittedTail(LogReader log, CommitQueue commits, long mostBytes, long nowNanos) {
+    this.mostBytes = mostBytes;
     this.commits = commits;
     this.log = log;
     heartbeatAtNanos = nowNanos + HEARTBEAT.toNanos();
@@ -77,15 +85,16 @@ public final class CommittedTail {
     }
     ask(wanted);
     List<DecodedSpan> later = new ArrayList<>();
-    for (DecodedSpan span : spans) {
-      if (span.through().seqno() > seqno) {
-        if (!span.selection().covers(wanted)) {
-          return null;
-        }
-        later.add(span);
+    for (DecodedSpan span : spans.reversed()) {
+      if (span.through().seqno() <= seqno) {
+        break;
       }
+      if (!span.selection().covers(wanted)) {
+        return null;
+      }
+      later.add(span);
     }
-    return later;
+    return later.reversed();
   }
 
   /**
@@ -194,14 +203,14 @@ public final class CommittedTail {
   private List<TxBatch> queuedAfter(long seqno) {
     List<TxBatch> batches = new ArrayList<>();
     long through = seqno;
-    long bytes = 0;
+    long queuedBytes = 0;
     for (TxBatch batch : commits.after(seqno)) {
-      if (batch.firstSeqno() > through + 1 || bytes >= DecodedSpan.BYTES) {
+      if (batch.firstSeqno() > through + 1 || queuedBytes >= DecodedSpan.BYTES) {
         break;
       }
       batches.add(batch);
       through = batch.lastSeqno();
-      bytes += batch.payload().length;
+      queuedBytes += batch.payload().length;
     }
     return batches;
   }
@@ -224,11 +233,11 @@ public final class CommittedTail {
                     || !Collections.disjoint(span.written(), waiter.watched));
     spans.add(span);
     cursor = FeedPosition.after(span.through());
-    while (spans.size() > MOST_SPANS
-        || (spans.size() > 1
-            && spans.stream().mapToLong(DecodedSpan::logBytes).sum() > MOST_BYTES)) {
-      spans.removeFirst();
+    bytes += span.weight();
+    while (spans.size() > 1 && bytes > mostBytes) {
+      bytes -= spans.removeFirst().weight();
     }
+    spans.reversed().stream().skip(SHARING_SPANS).findFirst().ifPresent(DecodedSpan::stopSharing);
     return wakings;
   }
 
@@ -245,6 +254,7 @@ public final class CommittedTail {
     List<Runnable> wakings = release(_ -> true);
     cursor = null;
     spans.clear();
+    bytes = 0;
     return wakings;
   }
 

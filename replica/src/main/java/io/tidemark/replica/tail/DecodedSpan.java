@@ -36,8 +36,14 @@ public final class DecodedSpan {
   /** A span has about this much of the log, or one entry if that is larger. */
   static final int BYTES = 1 << 20;
 
+  /** However little a span holds, it weighs this much. That bounds their number. */
+  public static final int LEAST_WEIGHT = BYTES / 8;
+
+  /** Each call is several small objects, which the collector must trace while they are kept. */
+  private static final int WEIGHT_OF_CALLS = 4;
+
   /** A table that the span wrote, with its rows if it is selected. */
-  private record Written(String table, @Nullable List<LoggedRow> rows) {}
+  private record Written(String table, @Nullable TableRows rows) {}
 
   /** A table or a type of event, for the rows with these sequence numbers. */
   private record During<T>(T what, Range<Long> seqnos) {}
@@ -60,6 +66,9 @@ public final class DecodedSpan {
   private final Map<During<Table>, Routed<LoggedRow>> routedRows = new ConcurrentHashMap<>();
   private final Map<During<EventType>, Routed<LoggedEvent>> routedEvents =
       new ConcurrentHashMap<>();
+
+  /** Those that share their messages. Null once the span is too old for that. */
+  private @Nullable List<TypeEvents> sharing = new ArrayList<>();
 
   private DecodedSpan(
       long afterSeqno, List<TxBatch> batches, Selection selection, OwnerNumbers owners) {
@@ -154,11 +163,39 @@ public final class DecodedSpan {
     return logBytes;
   }
 
+  /** What keeping the span costs, in bytes, apart from the messages that its readers share. */
+  long weight() {
+    long bytes = selection.envelopes() ? WEIGHT_OF_CALLS * logBytes : logBytes;
+    for (Written each : written.values()) {
+      bytes += each.rows == null ? 0 : each.rows.heapBytes();
+    }
+    return Math.max(bytes, LEAST_WEIGHT);
+  }
+
+  /** Lets go of the events' messages, which take more than the span itself. */
+  synchronized void stopSharing() {
+    if (sharing != null) {
+      sharing.forEach(TypeEvents::stopSharing);
+      sharing = null;
+    }
+  }
+
+  private synchronized void share(TypeEvents events) {
+    if (sharing == null) {
+      events.stopSharing();
+    } else {
+      sharing.add(events);
+    }
+  }
+
   Routed<LoggedRow> rows(Table table, Range<Long> seqnos) {
     return routeOnce(
         routedRows,
         new During<>(table, seqnos),
-        () -> new Routed<>(rowsOf(table.name(), seqnos), table.readRule(), LoggedRow::key, owners));
+        () -> {
+          TableRows rows = selected(table.name(), seqnos);
+          return new Routed<>(rows, table.readRule(), rows.keys(), owners);
+        });
   }
 
   Routed<LoggedEvent> events(EventType type, Range<Long> seqnos) {
@@ -166,8 +203,9 @@ public final class DecodedSpan {
         routedEvents,
         new During<>(type, seqnos),
         () -> {
-          List<LoggedEvent> events = LoggedEvent.of(type, rowsOf(type.table().name(), seqnos));
-          return new Routed<>(events, type.readRule(), LoggedEvent::audience, owners);
+          var events = new TypeEvents(type, selected(type.table().name(), seqnos));
+          share(events);
+          return new Routed<>(events, type.readRule(), events.audiences(), owners);
         });
   }
 
@@ -186,12 +224,14 @@ public final class DecodedSpan {
 
   /** A selected table's rows with these sequence numbers, whoever may read them. */
   public List<LoggedRow> rowsOf(String table, Range<Long> seqnos) {
+    return selected(table, seqnos);
+  }
+
+  private TableRows selected(String table, Range<Long> seqnos) {
     Written found = written.get(table);
-    List<LoggedRow> rows =
-        found == null ? List.of() : Objects.requireNonNull(found.rows, "it was not selected");
-    return seqnos.contains(afterSeqno + 1) && seqnos.contains(through.seqno())
-        ? rows
-        : rows.stream().filter(row -> seqnos.contains(row.seqno())).toList();
+    return found == null
+        ? new TableRows(table)
+        : Objects.requireNonNull(found.rows, "it was not selected").within(seqnos);
   }
 
   private void decode(BatchReader batch, long term) {
@@ -213,13 +253,17 @@ public final class DecodedSpan {
           continue;
         }
         transaction = transaction == null ? transactionAt(batch, term) : transaction;
-        var row = new LoggedRow(transaction, number, target.table, batch);
-        if (isNoted) {
-          appended.add(row);
-        }
-        if (target.rows != null) {
-          boolean isAct = showsActs && target.table.equals(Act.TABLE.name());
-          target.rows.add(isAct ? row.asAct(appended) : row);
+        boolean isAct = showsActs && target.table.equals(Act.TABLE.name());
+        if (isNoted || isAct) {
+          LoggedRow row = TableRows.rowAt(transaction, number, target.table, batch);
+          if (isNoted) {
+            appended.add(row);
+          }
+          if (target.rows != null) {
+            target.rows.append(isAct ? row.asAct(appended) : row);
+          }
+        } else if (target.rows != null) {
+          target.rows.append(transaction, number, batch);
         }
       }
       appended.clear();
@@ -260,7 +304,7 @@ public final class DecodedSpan {
       target =
           isTable
               ? written.computeIfAbsent(
-                  name, _ -> new Written(name, selection.has(name) ? new ArrayList<>() : null))
+                  name, _ -> new Written(name, selection.has(name) ? new TableRows(name) : null))
               : NO_TABLE;
       spaces.set(batch.spaceIndex(), target);
     }

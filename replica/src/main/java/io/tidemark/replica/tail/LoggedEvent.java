@@ -4,21 +4,20 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.UnsafeByteOperations;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.EventType;
-import io.tidemark.api.procedure.RowChange;
 import io.tidemark.store.app.InBulk;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Event;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An application's event. Its JSON is written when the first reader asks, and then shared. Spans
- * are kept by the size of their rows, so an event that is far larger than its row is not.
+ * An application's event, as one reader holds it while it makes a page. Its JSON is written when
+ * the first reader asks, and then shared. Spans are kept by the size of their rows, so an event
+ * that is far larger than its row is not shared.
  */
 public final class LoggedEvent {
   /** A call in bulk also ends after a few milliseconds, which bounds the bytes that it makes. */
@@ -29,53 +28,35 @@ public final class LoggedEvent {
 
   private final EventType type;
   private final LoggedRow row;
-  private final Bytes audience;
-  private volatile @Nullable Event message;
-  private volatile @Nullable Object madeAhead;
+  private final @Nullable AtomicReferenceArray<Event> shared;
+  private final int place;
+  private @Nullable Object madeAhead;
 
-  private LoggedEvent(EventType type, LoggedRow row, Bytes audience) {
+  /** {@code shared} has the message at {@code place}, once any reader has written it. */
+  LoggedEvent(
+      EventType type, LoggedRow row, @Nullable AtomicReferenceArray<Event> shared, int place) {
     this.type = type;
     this.row = row;
-    this.audience = audience;
-  }
-
-  /** The events of those rows that make one. */
-  static List<LoggedEvent> of(EventType type, List<LoggedRow> rows) {
-    if (type.audience().equals(EventType.Audience.OF_KEY)) {
-      return rows.stream().map(row -> new LoggedEvent(type, row, row.key())).toList();
-    }
-    InBulk.Audience audiences = InBulk.Audience.of(type.audience());
-    List<RowChange> changes = Lists.transform(rows, LoggedRow::asChange);
-    List<LoggedEvent> events = new ArrayList<>();
-    for (int next = 0; next < rows.size(); ) {
-      for (Bytes audience : audiences.forFirstOf(changes.subList(next, rows.size()))) {
-        LoggedRow row = rows.get(next++);
-        if (audience != null) {
-          events.add(new LoggedEvent(type, row, audience));
-        }
-      }
-    }
-    return events;
+    this.shared = shared;
+    this.place = place;
   }
 
   public LoggedRow row() {
     return row;
   }
 
-  Bytes audience() {
-    return audience;
-  }
-
   /** The {@code upcoming} events begin with this one, and may have their fields made with it. */
   public Event message(List<LoggedEvent> upcoming) {
-    Event known = message;
+    Event known = shared == null ? null : shared.get(place);
     if (known == null) {
       known = render(fields(upcoming));
       long rowBytes = (long) row.key().length() + row.value().remaining();
-      boolean fits = known.getJson().size() <= ALWAYS_SHARED_BYTES + MOST_SHARED_GROWTH * rowBytes;
-      message = fits ? known : null;
-      madeAhead = null;
+      if (shared != null
+          && known.getJson().size() <= ALWAYS_SHARED_BYTES + MOST_SHARED_GROWTH * rowBytes) {
+        shared.lazySet(place, known);
+      }
     }
+    madeAhead = null;
     return known;
   }
 
@@ -86,7 +67,7 @@ public final class LoggedEvent {
       List<@Nullable Object> made =
           bulk.forFirstOf(Lists.transform(alike, each -> each.row.asChange()));
       for (int i = 0; i < made.size(); i++) {
-        alike.get(i).madeAhead = alike.get(i).message == null ? made.get(i) : null;
+        alike.get(i).madeAhead = made.get(i);
       }
     }
     Object made = madeAhead;

@@ -3,9 +3,6 @@ package io.tidemark.replica.tail;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
 import io.tidemark.api.procedure.RowChange;
-import io.tidemark.store.data.Family;
-import io.tidemark.store.data.Space;
-import io.tidemark.store.data.batch.BatchReader;
 import io.tidemark.store.txn.audit.PackedCall;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -31,32 +28,26 @@ public final class LoggedRow {
   private final int valueOffset;
   private final int valueLength;
 
-  /** The write that the batch is at. */
-  LoggedRow(LoggedTransaction transaction, int number, String table, BatchReader batch) {
+  LoggedRow(
+      LoggedTransaction transaction,
+      int number,
+      String table,
+      Bytes key,
+      boolean deleted,
+      boolean appended,
+      byte[] valueArray,
+      int valueOffset,
+      int valueLength) {
     this.transaction = transaction;
     seqno = transaction.id().seqno();
     this.number = number;
     this.table = table;
-    byte[] stored = batch.keyArray();
-    key = Bytes.wrap(Arrays.copyOfRange(stored, Space.prefixLength(stored, 0), batch.keyLength()));
-    appended = Family.ofKey(stored) == Family.RECORD;
-    deleted = batch.isDelete();
-    valueArray = batch.valueArray();
-    valueOffset = batch.valueOffset();
-    valueLength = batch.valueLength();
-  }
-
-  private LoggedRow(LoggedRow same, Bytes value) {
-    transaction = same.transaction;
-    seqno = same.seqno;
-    number = same.number;
-    table = same.table;
-    key = same.key;
-    appended = same.appended;
-    deleted = same.deleted;
-    valueArray = value.array();
-    valueOffset = 0;
-    valueLength = value.length();
+    this.key = key;
+    this.deleted = deleted;
+    this.appended = appended;
+    this.valueArray = valueArray;
+    this.valueOffset = valueOffset;
+    this.valueLength = valueLength;
   }
 
   /** This row of the audit trail as JSON, given the rows that its transaction appended. */
@@ -71,7 +62,9 @@ public final class LoggedRow {
                     .orElseThrow()
                     .asChange()
                     .value());
-    return new LoggedRow(this, json.value());
+    byte[] value = json.value().array();
+    return new LoggedRow(
+        transaction, number, table, key, deleted, appended, value, 0, value.length);
   }
 
   public LoggedTransaction transaction() {
@@ -102,6 +95,10 @@ public final class LoggedRow {
 
   public boolean isDeleted() {
     return deleted;
+  }
+
+  boolean isAppended() {
+    return appended;
   }
 
   /** The value, which is shared and must not be changed. */

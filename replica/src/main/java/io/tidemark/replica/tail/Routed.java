@@ -1,13 +1,12 @@
 package io.tidemark.replica.tail;
 
 import com.google.common.primitives.Ints;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.OwnerRule;
 import io.tidemark.api.procedure.ReadRule;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Rows or events that one rule guards, in log order. Under an {@link OwnerRule} they are sorted
@@ -17,7 +16,7 @@ import java.util.function.Function;
 final class Routed<T> {
   private final List<T> items;
   private final ReadRule rule;
-  private final Function<T, Bytes> keyOf;
+  private final KeyColumn keys;
   private final OwnerNumbers numbers;
   private final BitSet owners = new BitSet();
 
@@ -29,14 +28,15 @@ final class Routed<T> {
 
   private int linkCount;
 
-  Routed(List<T> items, ReadRule rule, Function<T, Bytes> keyOf, OwnerNumbers numbers) {
+  /** The rule is asked about the key at each item's place. */
+  Routed(List<T> items, ReadRule rule, KeyColumn keys, OwnerNumbers numbers) {
     this.items = items;
     this.rule = rule;
-    this.keyOf = keyOf;
+    this.keys = keys;
     this.numbers = numbers;
     if (rule instanceof OwnerRule owned) {
       for (int place = 0; place < items.size(); place++) {
-        route(place, keyOf.apply(items.get(place)).array(), owned.owners());
+        route(place, owned.owners());
       }
     }
   }
@@ -46,7 +46,10 @@ final class Routed<T> {
       return items;
     }
     if (!(rule instanceof OwnerRule owned)) {
-      return items.stream().filter(item -> sight.allows(rule, keyOf.apply(item))).toList();
+      return IntStream.range(0, items.size())
+          .filter(place -> sight.allows(rule, keys.get(place)))
+          .mapToObj(items::get)
+          .toList();
     }
     if (owned.allowsAll(sight.caller())) {
       return items;
@@ -70,8 +73,11 @@ final class Routed<T> {
   }
 
   /** Finds the owners that {@link OwnerRule#ownersOf} would, without making their names. */
-  private void route(int place, byte[] key, int mostOwners) {
-    for (int end = 0, start = 0, found = 0; end < key.length && found < mostOwners; end++) {
+  private void route(int place, int mostOwners) {
+    byte[] key = keys.array();
+    int start = keys.start(place);
+    int limit = keys.end(place);
+    for (int end = start, found = 0; end < limit && found < mostOwners; end++) {
       if (key[end] == '/') {
         int owner = numbers.numberOf(key, start, end);
         if (owner == OwnerNumbers.NONE) {

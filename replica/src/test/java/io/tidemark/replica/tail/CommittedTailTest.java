@@ -30,12 +30,14 @@ import io.tidemark.store.data.Space;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.window.WindowLimits;
+import io.tidemark.wire.v1.Event;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -51,11 +53,14 @@ class CommittedTailTest {
                           state.get(GRANTS, Bytes.utf8(owner + "/" + caller.name())) != null));
   private static final Selection WANTED = Selection.rowsOf(Set.of(PAYMENTS.name()));
   private static final FeedPosition START = FeedPosition.after(TxId.ZERO);
+  private static final int MOST_SPANS = 16;
 
   private final Store store = new Store(new MemoryEngine(), WindowLimits.defaults());
   private final FakeLog log = new FakeLog();
   private final Grants grants = new Grants();
-  private final CommittedTail tail = new CommittedTail(log, store.followCommits(), 0);
+  private final CommittedTail tail =
+      new CommittedTail(
+          log, store.followCommits(), (long) MOST_SPANS * DecodedSpan.LEAST_WEIGHT, 0);
 
   @Test
   void everyBankGetsExactlyTheRowsThatItsRuleAllowsWithNoReadOfTheDisk() {
@@ -134,12 +139,49 @@ class CommittedTailTest {
   void aSlowReaderIsSentToTheLogWhileOthersGoOn() {
     var _ = tail.await(START, WANTED, Set.of());
     FeedPosition first = commit(PAYMENTS, "north/south/first");
-    for (int i = 0; i < CommittedTail.MOST_SPANS; i++) {
+    for (int i = 0; i < MOST_SPANS; i++) {
       var _ = commit(PAYMENTS, "north/south/" + i);
     }
 
     assertThat(tail.after(START, WANTED)).isNull();
-    assertThat(tail.after(first, WANTED)).hasSize(CommittedTail.MOST_SPANS);
+    assertThat(tail.after(first, WANTED)).hasSize(MOST_SPANS);
+  }
+
+  @Test
+  void readersShareAnEventsMessageUntilItsSpanIsOldAndThenWriteTheSameOne() {
+    var type = EventType.of("paid", PAYMENTS, row -> Map.of("key", row.key().asUtf8()));
+    var _ = tail.await(START, WANTED, Set.of());
+    var _ = commit(PAYMENTS, "north/south/first");
+    Event young = firstMessage("north", type);
+    assertThat(firstMessage("south", type)).isSameAs(young);
+
+    for (int i = 0; i < CommittedTail.SHARING_SPANS; i++) {
+      var _ = commit(PAYMENTS, "north/south/" + i);
+    }
+
+    assertThat(firstMessage("south", type)).isEqualTo(young).isNotSameAs(young);
+    assertThat(log.reads).isZero();
+  }
+
+  @Test
+  void theTailCountsWhatItsRowsTakeAndNotOnlyTheirPartOfTheLog() {
+    var _ = tail.await(START, WANTED, Set.of());
+    String[] keys = IntStream.range(0, 20_000).mapToObj(i -> "a/b/" + i).toArray(String[]::new);
+    FeedPosition first = commit(PAYMENTS, keys);
+    var _ = commit(PAYMENTS, keys);
+
+    assertThat(requireNonNull(tail.after(first, WANTED)).getFirst().logBytes())
+        .isLessThan((long) MOST_SPANS / 2 * DecodedSpan.LEAST_WEIGHT);
+    assertThat(tail.after(START, WANTED)).isNull();
+  }
+
+  private Event firstMessage(String bank, EventType type) {
+    List<DecodedSpan> spans = requireNonNull(tail.after(START, WANTED));
+    List<LoggedEvent> events =
+        new Viewer(new Principal(bank, Role.MEMBER))
+            .lookAt(spans, grants, log.entries.size())
+            .events(spans.getFirst(), type, Range.all());
+    return events.getFirst().message(events);
   }
 
   @Test

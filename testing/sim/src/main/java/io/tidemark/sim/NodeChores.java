@@ -14,6 +14,7 @@ import io.tidemark.log.LogReader;
 import io.tidemark.replica.feed.Feeds;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.tail.CommittedTail;
+import io.tidemark.replica.tail.DecodedSpan;
 import io.tidemark.replica.time.Sweeper;
 import io.tidemark.replica.time.Ticks;
 import io.tidemark.sim.Violation.Rule;
@@ -47,6 +48,7 @@ final class NodeChores {
         new CommittedTail(
             new ShortReads(node.storage().reader(), world.pick(List.of(500, 1 << 20))),
             store().followCommits(),
+            16L * DecodedSpan.LEAST_WEIGHT, // So short that feeds often fall behind it.
             node.machine().clock());
     sweeper =
         new Sweeper(

@@ -29,7 +29,11 @@ public final class FeedTicker implements AutoCloseable {
 
   public FeedTicker(Sources sources) {
     this.tail =
-        new CommittedTail(sources.log(), sources.store().followCommits(), System.nanoTime());
+        new CommittedTail(
+            sources.log(),
+            sources.store().followCommits(),
+            CommittedTail.USUAL_BYTES,
+            System.nanoTime());
     this.status = sources.replica()::replicaStatus;
   }
 
