@@ -11,7 +11,7 @@ Meanwhile the threads for [late feeds](late-feeds.md) took 0.5 of a core, agains
 
 Half of that was reading, expanding and decoding the log. One pass costs about 2 µs a transaction, so they made three or four. The shared spans for late readers hold half a second at that rate, and the feeds were spread over two.
 
-The tail held a third of a second. Hosts stop a machine's cores for that long many times a minute, and a feed that moves to another node arrives later still.
+The tail held a third of a second. One write in that run waited for 0.7 s, and a feed that moves to another node arrives later still.
 
 ## The options
 

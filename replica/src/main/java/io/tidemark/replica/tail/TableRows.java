@@ -33,6 +33,7 @@ final class TableRows extends AbstractList<LoggedRow> implements RandomAccess {
   private long[] cells = {};
   private byte[][] valueArrays = {};
   private LoggedTransaction.@Nullable Call[] calls = {};
+  private long copiedBytes;
 
   TableRows(String table) {
     this.table = table;
@@ -63,16 +64,12 @@ final class TableRows extends AbstractList<LoggedRow> implements RandomAccess {
     keys.add(stored, Space.prefixLength(stored, 0), batch.keyLength());
   }
 
+  /** Adds a row with a copy of its value. */
   void append(LoggedRow row) {
     int flags = (row.isDeleted() ? DELETED : 0) | (row.isAppended() ? APPENDED : 0);
-    var value = row.value();
-    note(
-        row.transaction(),
-        row.position().rows(),
-        flags,
-        value.array(),
-        value.position(),
-        value.remaining());
+    byte[] value = row.asChange().value().array();
+    copiedBytes += value.length;
+    note(row.transaction(), row.position().rows(), flags, value, 0, value.length);
     keys.add(row.key().array(), 0, row.key().length());
   }
 
@@ -115,9 +112,10 @@ final class TableRows extends AbstractList<LoggedRow> implements RandomAccess {
     return some;
   }
 
-  /** What the arrays take, without the values. */
+  /** What the arrays take, without the values that are still in their entries. */
   long heapBytes() {
-    return keys.heapBytes()
+    return copiedBytes
+        + keys.heapBytes()
         + (long) Long.BYTES * (cells.length + valueArrays.length + calls.length);
   }
 
