@@ -43,7 +43,7 @@ public final class DecodedSpan {
   private static final int WEIGHT_OF_CALLS = 4;
 
   /** A table that the span wrote, with its rows if it is selected. */
-  private record Written(String table, @Nullable TableRows rows) {}
+  private record Written(String table, @Nullable SpanRows rows) {}
 
   /** A table or a type of event, for the rows with these sequence numbers. */
   private record During<T>(T what, Range<Long> seqnos) {}
@@ -68,7 +68,7 @@ public final class DecodedSpan {
       new ConcurrentHashMap<>();
 
   /** Those that share their messages. Null once the span is too old for that. */
-  private @Nullable List<TypeEvents> sharing = new ArrayList<>();
+  private @Nullable List<SpanEvents> sharing = new ArrayList<>();
 
   private DecodedSpan(
       long afterSeqno, List<TxBatch> batches, Selection selection, OwnerNumbers owners) {
@@ -175,12 +175,12 @@ public final class DecodedSpan {
   /** Lets go of the events' messages, which take more than the span itself. */
   synchronized void stopSharing() {
     if (sharing != null) {
-      sharing.forEach(TypeEvents::stopSharing);
+      sharing.forEach(SpanEvents::stopSharing);
       sharing = null;
     }
   }
 
-  private synchronized void share(TypeEvents events) {
+  private synchronized void share(SpanEvents events) {
     if (sharing == null) {
       events.stopSharing();
     } else {
@@ -193,7 +193,7 @@ public final class DecodedSpan {
         routedRows,
         new During<>(table, seqnos),
         () -> {
-          TableRows rows = selected(table.name(), seqnos);
+          SpanRows rows = selected(table.name(), seqnos);
           return new Routed<>(rows, table.readRule(), rows.keys(), owners);
         });
   }
@@ -203,7 +203,7 @@ public final class DecodedSpan {
         routedEvents,
         new During<>(type, seqnos),
         () -> {
-          var events = new TypeEvents(type, selected(type.table().name(), seqnos));
+          var events = new SpanEvents(type, selected(type.table().name(), seqnos));
           share(events);
           return new Routed<>(events, type.readRule(), events.audiences(), owners);
         });
@@ -227,10 +227,10 @@ public final class DecodedSpan {
     return selected(table, seqnos);
   }
 
-  private TableRows selected(String table, Range<Long> seqnos) {
+  private SpanRows selected(String table, Range<Long> seqnos) {
     Written found = written.get(table);
     return found == null
-        ? new TableRows(table)
+        ? new SpanRows(table)
         : Objects.requireNonNull(found.rows, "it was not selected").within(seqnos);
   }
 
@@ -255,7 +255,7 @@ public final class DecodedSpan {
         transaction = transaction == null ? transactionAt(batch, term) : transaction;
         boolean isAct = showsActs && target.table.equals(Act.TABLE.name());
         if (isNoted || isAct) {
-          LoggedRow row = TableRows.rowAt(transaction, number, target.table, batch);
+          LoggedRow row = SpanRows.rowAt(transaction, number, target.table, batch);
           if (isNoted) {
             appended.add(row);
           }
@@ -304,7 +304,7 @@ public final class DecodedSpan {
       target =
           isTable
               ? written.computeIfAbsent(
-                  name, _ -> new Written(name, selection.has(name) ? new TableRows(name) : null))
+                  name, _ -> new Written(name, selection.has(name) ? new SpanRows(name) : null))
               : NO_TABLE;
       spaces.set(batch.spaceIndex(), target);
     }

@@ -15,18 +15,18 @@ import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A span's events of one type, in log order. Like {@link TableRows}, it makes each anew when asked.
+ * A span's events of one type, in log order. Like {@link SpanRows}, it makes each anew when asked.
  * Readers share the messages that they have written, for as long as the span is young.
  */
-final class TypeEvents extends AbstractList<LoggedEvent> implements RandomAccess {
+final class SpanEvents extends AbstractList<LoggedEvent> implements RandomAccess {
   private final EventType type;
-  private final TableRows rows;
+  private final SpanRows rows;
   private final KeyColumn audiences;
   private final IntUnaryOperator rowOf;
   private volatile @Nullable AtomicReferenceArray<Event> shared;
 
   /** The events of those rows that make one. */
-  TypeEvents(EventType type, TableRows rows) {
+  SpanEvents(EventType type, SpanRows rows) {
     this.type = type;
     this.rows = rows;
     if (type.audience().equals(EventType.Audience.OF_KEY)) {
@@ -40,7 +40,7 @@ final class TypeEvents extends AbstractList<LoggedEvent> implements RandomAccess
   }
 
   /** Returns the places of the rows that have an audience. */
-  private static ImmutableIntArray findAudiences(EventType type, TableRows rows, KeyColumn found) {
+  private static ImmutableIntArray findAudiences(EventType type, SpanRows rows, KeyColumn found) {
     InBulk.Audience audiences = InBulk.Audience.of(type.audience());
     List<RowChange> changes = Lists.transform(rows, LoggedRow::asChange);
     ImmutableIntArray.Builder places = ImmutableIntArray.builder(rows.size());

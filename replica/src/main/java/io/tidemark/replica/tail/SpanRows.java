@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * makes its row anew, so the collector has little to trace however many spans are kept. One thread
  * adds them all before any other reads.
  */
-final class TableRows extends AbstractList<LoggedRow> implements RandomAccess {
+final class SpanRows extends AbstractList<LoggedRow> implements RandomAccess {
   private static final int TERM = 0;
   private static final int SEQNO = 1;
   private static final int MILLIS = 2;
@@ -35,7 +35,7 @@ final class TableRows extends AbstractList<LoggedRow> implements RandomAccess {
   private LoggedTransaction.@Nullable Call[] calls = {};
   private long copiedBytes;
 
-  TableRows(String table) {
+  SpanRows(String table) {
     this.table = table;
   }
 
@@ -103,11 +103,11 @@ final class TableRows extends AbstractList<LoggedRow> implements RandomAccess {
   }
 
   /** Those with these sequence numbers. */
-  TableRows within(Range<Long> seqnos) {
+  SpanRows within(Range<Long> seqnos) {
     if (isEmpty() || (seqnos.contains(getFirst().seqno()) && seqnos.contains(getLast().seqno()))) {
       return this;
     }
-    var some = new TableRows(table);
+    var some = new SpanRows(table);
     stream().filter(row -> seqnos.contains(row.seqno())).forEach(some::append);
     return some;
   }
