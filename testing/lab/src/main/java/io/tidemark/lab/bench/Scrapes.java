@@ -27,7 +27,7 @@ final class Scrapes implements AutoCloseable {
   private static final Pattern WANTED =
       Pattern.compile(
           "(?m)^tidemark_((?:write_stage_seconds|gate_wait_seconds_total|procedure_\\w+_total)"
-              + "\\{.*}) (\\S+)$");
+              + "\\{.*}|writes_admitted_total) (\\S+)$");
   private static final String GATE = "gate_wait_seconds_total{gate=\"";
 
   /** One node's series, each under its name and labels. */
@@ -57,8 +57,13 @@ final class Scrapes implements AutoCloseable {
     List.of("sequence", "commit", "sync").forEach(stage -> describeStage(stage, leader, figures));
 
     Map<String, Double> all = new TreeMap<>();
-    for (String node : span.stream().map(Scrape::node).distinct().toList()) {
-      rates(of(span, node)).forEach((name, rate) -> all.merge(name, rate, Double::sum));
+    for (String node : span.stream().map(Scrape::node).distinct().sorted().toList()) {
+      Map<String, Double> own = rates(of(span, node));
+      own.forEach((name, rate) -> all.merge(name, rate, Double::sum));
+      Double admitted = own.get("writes_admitted_total");
+      if (admitted != null) {
+        figures.withObjectProperty("writes_per_s_by_node").put(node, Math.round(admitted));
+      }
     }
     all.forEach(
         (name, writesHeld) -> {

@@ -33,6 +33,7 @@ final class Venue {
           "--install",
           "--base-port",
           "--voters",
+          "--non-voters",
           "--round-trips",
           "--jitter-ms",
           "--loss",
@@ -69,8 +70,11 @@ final class Venue {
   @Option(names = "--base-port", description = "Its first port; 0 picks free ones.")
   private int basePort;
 
-  @Option(names = "--voters", description = "Its nodes (${DEFAULT-VALUE}).")
+  @Option(names = "--voters", description = "Its nodes that vote (${DEFAULT-VALUE}).")
   int voters = 7;
+
+  @Option(names = "--non-voters", description = "More nodes in its first region, which only serve.")
+  int nonVoters;
 
   @Option(
       names = "--round-trips",
@@ -179,6 +183,7 @@ final class Venue {
     ClusterOptions options =
         LocalCluster.options()
             .voters(voters)
+            .nonVoters(nonVoters)
             .regions(List.of("east", "central", "west"), new RoundTrips(millis))
             .jitter(Duration.ofNanos((long) (jitterMillis * 1e6)))
             .loss(lossPercent / 100)

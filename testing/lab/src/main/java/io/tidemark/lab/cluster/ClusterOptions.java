@@ -33,6 +33,7 @@ public final class ClusterOptions {
   @Nullable Function<Path, ArchiveConfig> archive;
 
   int voters = 7;
+  int nonVoters;
   List<String> regions = List.of("east", "central", "west");
   RoundTrips roundTrips = RoundTrips.REFERENCE;
   Duration jitter = Duration.ofMillis(1);
@@ -61,13 +62,25 @@ public final class ClusterOptions {
     return this;
   }
 
-  /** How many nodes there are. They are dealt to the regions in turn: east-1, central-1, ... */
+  /** How many nodes vote. They are dealt to the regions in turn: east-1, central-1, ... */
   @CanIgnoreReturnValue
   public ClusterOptions voters(int count) {
     if (count < 1 || count > NodeConfig.MAX_MEMBERS) {
       throw new IllegalArgumentException("a cluster has 1 to " + NodeConfig.MAX_MEMBERS + " nodes");
     }
     voters = count;
+    return this;
+  }
+
+  /** How many more nodes the first region has, which serve clients and do not vote. */
+  @CanIgnoreReturnValue
+  public ClusterOptions nonVoters(int count) {
+    if (count < 0 || voters + count > NodeConfig.MAX_MEMBERS) {
+      throw new IllegalArgumentException(
+          "%d voters leave room for 0 to %d non-voters"
+              .formatted(voters, NodeConfig.MAX_MEMBERS - voters));
+    }
+    nonVoters = count;
     return this;
   }
 
@@ -113,7 +126,7 @@ public final class ClusterOptions {
   /** Like {@link #basePort}, but picks free ports if these are taken. Set the voters first. */
   @CanIgnoreReturnValue
   public ClusterOptions preferBasePort(int port) {
-    return basePort(Ports.areFree(port, 3 * voters) ? port : 0);
+    return basePort(Ports.areFree(port, 3 * (voters + nonVoters)) ? port : 0);
   }
 
   /** Gives each node a {@link FaultyDisk}, which takes a C compiler. */
@@ -254,12 +267,12 @@ public final class ClusterOptions {
     while (!Files.exists(place)) {
       place = place.resolve("..").normalize();
     }
-    long needed = (long) voters * accounts * (detailsBytes + 100);
+    long needed = (long) (voters + nonVoters) * accounts * (detailsBytes + 100);
     long free = Files.getFileStore(place).getUsableSpace();
     if (needed > free) {
       throw new IllegalArgumentException(
           "the accounts need about %,d MB on %d replicas, and %s has %,d MB free; lower --accounts"
-              .formatted(needed >> 20, voters, place, free >> 20));
+              .formatted(needed >> 20, voters + nonVoters, place, free >> 20));
     }
   }
 

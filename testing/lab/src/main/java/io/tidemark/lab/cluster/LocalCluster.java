@@ -7,9 +7,11 @@ import io.tidemark.admin.LocalFounding;
 import io.tidemark.admin.Nodes;
 import io.tidemark.admin.RemoteFounding;
 import io.tidemark.consensus.host.ConsensusSettings;
+import io.tidemark.log.NodeId;
 import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.store.os.Trees;
+import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +50,7 @@ public final class LocalCluster implements AutoCloseable {
   private final List<Machine> machines;
   private final Network network;
   private final Map<String, NodeProcess> processes = new LinkedHashMap<>();
+  private final Map<String, Integer> generations = new HashMap<>();
   private final Nodes nodes;
   private final List<Path> temporaries = new ArrayList<>();
   private volatile ClusterFile file;
@@ -60,7 +64,7 @@ public final class LocalCluster implements AutoCloseable {
     folder = ClusterFolder.openOrCreate(root);
     Files.deleteIfExists(folder.clusterFile());
     network = new Network(options, machines);
-    file = writeConfigurations();
+    file = writeConfigurations(machines);
     if (options.folder == null && options.onlyOnDisk != null) {
       Path data = Path.of(file.node(options.onlyOnDisk).data());
       temporaries.add(Files.createTempDirectory(TEMPORARY_PREFIX));
@@ -95,6 +99,7 @@ public final class LocalCluster implements AutoCloseable {
     try {
       List<String> all = cluster.file.names();
       cluster.startAndFound();
+      cluster.addNonVoters();
       cluster.await("the cluster to take writes", all, () -> cluster.nodes.isHealthy(all));
       if (options.lease.compareTo(ConsensusSettings.DEFAULT_LEASE) > 0) {
         cluster.pinLeader();
@@ -111,6 +116,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** A new cluster gets its order before it starts, and one with data as {@code found} gives it. */
   private void startAndFound() throws IOException {
+    // Whoever is in the files at the founding becomes a voter.
+    file = writeConfigurations(machines.stream().filter(Machine::votes).toList());
     List<Path> configs = file.names().stream().map(folder::configFile).toList();
     if (configs.stream().noneMatch(ClusterFolder::wasFounded)
         && file.nodes().stream().noneMatch(node -> Files.exists(Path.of(node.data(), "log")))) {
@@ -122,6 +129,22 @@ public final class LocalCluster implements AutoCloseable {
         && new RemoteFounding(folder, nodes, STARTUP).run()
             instanceof RemoteFounding.Delivered(var order)) {
       folder.pin().pin(order.history());
+    }
+  }
+
+  private void addNonVoters() throws IOException {
+    List<String> voters = file.names();
+    List<String> others = machines.stream().filter(m -> !m.votes()).map(Machine::name).toList();
+    if (!others.isEmpty()) {
+      await("the voters to take writes", voters, () -> nodes.isHealthy(voters));
+      for (String name : others) {
+        int generation = nodes.changeMember(ChangeMemberRequest.Kind.ADD, name).getGeneration();
+        generations.put(name, generation);
+        folder.certify(new NodeId(name, generation), "127.0.0.1");
+        folder.noteVotes(name, false);
+      }
+      file = writeConfigurations(machines);
+      start(others);
     }
   }
 
@@ -202,7 +225,7 @@ public final class LocalCluster implements AutoCloseable {
     int index = file.names().indexOf(node);
     machines.set(index, machines.get(index).moved());
     folder.certify(node, machines.get(index).listen().client().host());
-    file = writeConfigurations();
+    file = writeConfigurations(machines);
     announce();
   }
 
@@ -242,10 +265,10 @@ public final class LocalCluster implements AutoCloseable {
     Trees.delete(path);
   }
 
-  private ClusterFile writeConfigurations() throws IOException {
+  private ClusterFile writeConfigurations(List<Machine> listed) throws IOException {
     var entries = new ArrayList<Inventory.Node>();
-    for (Machine machine : machines) {
-      List<NodeConfig.Member> members = machines.stream().map(to -> member(machine, to)).toList();
+    for (Machine machine : listed) {
+      List<NodeConfig.Member> members = listed.stream().map(to -> member(machine, to)).toList();
       NodeConfig config =
           folder.configure(
               machine.name(), machine.listen(), members, options.applications, options.budget);
@@ -262,10 +285,11 @@ public final class LocalCluster implements AutoCloseable {
 
   private NodeConfig.Member member(Machine from, Machine to) {
     return new NodeConfig.Member(
-        to.name(),
-        to.region(),
-        network.peerAddress(from.name(), to),
-        to.listen().client().httpsUrl());
+            to.name(),
+            to.region(),
+            network.peerAddress(from.name(), to),
+            to.listen().client().httpsUrl())
+        .withGeneration(generations.getOrDefault(to.name(), 0));
   }
 
   /** Leadership that an operator has put somewhere stays, though another node is better placed. */

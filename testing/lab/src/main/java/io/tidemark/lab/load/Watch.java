@@ -3,6 +3,7 @@ package io.tidemark.lab.load;
 import io.tidemark.admin.Nodes;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Replica;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,8 @@ public final class Watch implements AutoCloseable {
 
   Watch(ClusterFile cluster, Nodes nodes) {
     this.cluster = cluster;
-    reign = reignOf(0, nodes.awaitLeader());
+    String leader = nodes.awaitLeader();
+    reign = reignOf(nodes.awaitStatus(leader).toBuilder().setLeader(leader).setTerm(0).build());
     threads =
         cluster.names().stream()
             .map(node -> Thread.ofVirtual().name("watch-" + node).start(() -> poll(nodes, node)))
@@ -56,22 +58,31 @@ public final class Watch implements AutoCloseable {
     return reign.floorNanos().getOrDefault(region, 0L);
   }
 
-  /** The round trip from a region to the leader, plus the leader's to its nearest majority. */
-  static Duration floor(ClusterFile cluster, String leader, String region) {
-    String home = cluster.node(leader).region();
-    List<Duration> toMembers =
-        cluster.nodes().stream()
-            .map(node -> cluster.roundTripsMs().between(home, node.region()))
-            .sorted()
-            .toList();
-    return cluster.roundTripsMs().between(region, home).plus(toMembers.get(toMembers.size() / 2));
+  /**
+   * The round trip from a region to the leader, plus the leader's to its nearest majority of the
+   * voters that it reaches. If those are no majority, all count.
+   */
+  static Duration floor(ClusterFile cluster, NodeStatus leader, String region) {
+    String home = cluster.node(leader.getLeader()).region();
+    List<Replica> voters = leader.getReplicasList().stream().filter(r -> !r.getNonVoter()).toList();
+    int others = voters.size() / 2;
+    List<Replica> up = voters.stream().filter(Replica::getReachable).toList();
+    Duration toMajority =
+        (up.size() > others ? up : voters)
+            .stream()
+                .map(voter -> cluster.roundTripsMs().between(home, voter.getRegion()))
+                .sorted()
+                .skip(others)
+                .findFirst()
+                .orElse(Duration.ZERO);
+    return cluster.roundTripsMs().between(region, home).plus(toMajority);
   }
 
-  private Reign reignOf(long term, String leader) {
-    Function<String, Long> floor = region -> floor(cluster, leader, region).toNanos();
+  private Reign reignOf(NodeStatus status) {
+    Function<String, Long> floor = region -> floor(cluster, status, region).toNanos();
     return new Reign(
-        term,
-        leader,
+        status.getTerm(),
+        status.getLeader(),
         cluster.regions().stream().collect(Collectors.toMap(region -> region, floor)));
   }
 
@@ -87,9 +98,11 @@ public final class Watch implements AutoCloseable {
   }
 
   private synchronized void heard(NodeStatus status) {
-    if (status.getTerm() > reign.term() && cluster.names().contains(status.getLeader())) {
+    boolean isLeaders = status.getTerm() == reign.term() && status.getNode().equals(reign.leader());
+    if ((isLeaders || status.getTerm() > reign.term())
+        && cluster.names().contains(status.getLeader())) {
       leadersSeen += status.getLeader().equals(reign.leader()) ? 0 : 1;
-      reign = reignOf(status.getTerm(), status.getLeader());
+      reign = reignOf(status);
     }
     listeners.forEach(listener -> listener.accept(status));
   }

@@ -7,8 +7,8 @@ import io.tidemark.admin.RoundTrips;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.load.traffic.Population;
 import io.tidemark.lab.load.traffic.Traffic;
+import io.tidemark.wire.v1.NodeStatus;
 import java.net.URI;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -56,7 +56,27 @@ class GeographyTest {
     "west-1, east, 112"
   })
   void theFloorIsTheTripToTheLeaderPlusItsTripToAMajority(String leader, String bank, int millis) {
-    assertThat(Watch.floor(CLUSTER, leader, bank)).isEqualTo(Duration.ofMillis(millis));
+    assertThat(Watch.floor(CLUSTER, statusOf(leader, "", ""), bank)).hasMillis(millis);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"east-.*, '', 48", "'', east-.*, 48", "east-1, '', 20", "(east|west)-.*, '', 20"})
+  void onlyVotersThatAreUpMakeThatMajority(String down, String nonVoters, int millis) {
+    NodeStatus leader = statusOf("central-1", down, nonVoters);
+
+    assertThat(Watch.floor(CLUSTER, leader, "central")).hasMillis(millis);
+  }
+
+  private static NodeStatus statusOf(String leader, String down, String nonVoters) {
+    NodeStatus.Builder status = NodeStatus.newBuilder().setLeader(leader);
+    for (Inventory.Node node : CLUSTER.nodes()) {
+      status
+          .addReplicasBuilder()
+          .setRegion(node.region())
+          .setReachable(!node.name().matches(down))
+          .setNonVoter(node.name().matches(nonVoters));
+    }
+    return status.build();
   }
 
   @Test

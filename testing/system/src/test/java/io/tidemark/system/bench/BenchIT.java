@@ -1,9 +1,11 @@
 package io.tidemark.system.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.Resources;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
@@ -26,9 +28,11 @@ import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
 import io.tidemark.store.data.Horizon;
+import io.tidemark.wire.v1.Replica;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.URL;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -112,6 +116,25 @@ class BenchIT {
     assertThat(result.at("/counts/committed").asLong()).isPositive();
     assertThat(result.get("replicas_compared").asInt()).isEqualTo(3);
     assertThat(result.get("violations").asLong()).isZero();
+  }
+
+  @Test
+  void aNonVoterServesTheBanksBesideTheLeaderAndHoldsTheSameState() throws IOException {
+    try (var pair = LocalCluster.options().voters(1).nonVoters(1).small().start()) {
+      String run = "bench steady --rate 500" + SMALL + " --cluster " + pair.folder().clusterFile();
+
+      JsonNode result = tidemark(run).result();
+
+      assertThat(pair.nodes().awaitStatus("east-1").getReplicasList())
+          .filteredOn(Replica::getNonVoter)
+          .extracting(Replica::getName)
+          .containsExactly("east-2");
+      URL metrics = pair.file().node("east-2").operations().resolve("/metrics").toURL();
+      assertThat(Resources.toString(metrics, UTF_8))
+          .containsPattern("(?m)^tidemark_writes_admitted_total [1-9]");
+      assertThat(result.get("replicas_compared").asInt()).isEqualTo(2);
+      assertThat(result.get("violations").asLong()).isZero();
+    }
   }
 
   @Test
