@@ -196,6 +196,11 @@ public final class Contact {
     return report != null && reachable(now) ? report.distanceNanos() : FAR;
   }
 
+  /** For how much of the last seconds its process was kept from running, as it last said. */
+  public double pausedShare() {
+    return report == null ? 0 : report.pausedPermille() / 1000.0;
+  }
+
   public long lastSeqno() {
     return report == null ? 0 : report.last().seqno();
   }

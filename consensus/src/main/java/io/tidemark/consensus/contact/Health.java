@@ -94,6 +94,11 @@ public final class Health {
     return pauses.starve(updatedAt);
   }
 
+  /** For how much of the last seconds the process was kept from running. */
+  public double pausedShare() {
+    return pauses.usualShare();
+  }
+
   /** About what repeated pauses of the process add to each of its answers. */
   public long pauseDelayNanos() {
     return pauses.delayNanos(updatedAt);
@@ -101,10 +106,10 @@ public final class Health {
 
   /**
    * Whether it is slow too often to be a cure for a slow leader. Under an import the engines fall
-   * behind by turns, so that is remembered for long.
+   * behind by turns, so that is remembered for long. Earlier pauses count in {@link #pausedShare}.
    */
   public boolean isOftenSlow() {
-    return slowShare > MOSTLY / 2
+    return (slowShare > MOSTLY / 2 && !slowPart.equals(PROCESSOR))
         || pauses.hinder(updatedAt)
         || updatedAt - engineBehindAt < timing.probation();
   }

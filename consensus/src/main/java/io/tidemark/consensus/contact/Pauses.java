@@ -18,8 +18,9 @@ final class Pauses {
 
   private final Timing timing;
   private long seenNanos = -1;
-  private long updatedAt;
+  private long updatedAt = NEVER;
   private double share;
+  private double usualShare;
   private long hinderedAt = NEVER;
   private long starvedAt = NEVER;
 
@@ -29,16 +30,25 @@ final class Pauses {
 
   /** Takes the host's {@link io.tidemark.consensus.host.Host#pausedNanos count}. */
   void update(long pausedNanos, long now) {
-    if (seenNanos >= 0 && (share > 0 || pausedNanos > seenNanos)) {
-      double memory = 4.0 * timing.heartbeat();
-      share *= Math.exp((updatedAt - now) / memory);
-      share += Math.min(pausedNanos - seenNanos, timing.heartbeat()) / memory;
-      share = share < 0.001 ? 0 : share;
+    if (seenNanos >= 0 && (pausedNanos > seenNanos || now - updatedAt >= timing.waking())) {
+      long newNanos = Math.min(pausedNanos - seenNanos, timing.heartbeat());
+      share = averaged(share, newNanos, now, 4 * timing.heartbeat());
+      usualShare = averaged(usualShare, newNanos, now, timing.pauseMemory());
       hinderedAt = share > HINDERED ? now : hinderedAt;
       starvedAt = share > STARVED ? now : starvedAt;
+      updatedAt = now;
     }
     seenNanos = pausedNanos;
-    updatedAt = now;
+  }
+
+  private double averaged(double mean, long newNanos, long now, long memoryNanos) {
+    return mean * Math.exp((double) (updatedAt - now) / memoryNanos)
+        + (double) newNanos / memoryNanos;
+  }
+
+  /** The share of the last seconds, which tells a bad machine from a bad moment. */
+  double usualShare() {
+    return Math.min(usualShare, 1);
   }
 
   boolean hinder(long now) {

@@ -137,7 +137,8 @@ public final class Roster {
         health.stalled(),
         now < withdrawnUntil || health.unfitToLead()
             ? Contact.FAR
-            : Math.max(distance(now), now < keptUntil ? keptDistance : 0),
+            : Math.max(distanceWithPauses(now), now < keptUntil ? keptDistance : 0),
+        (int) (health.pausedShare() * 1000),
         log.latestMemberships(),
         log.members().formerMembers(),
         host.knownMachines().stream().filter(node -> !log.members().knows(node)).sorted().toList(),
@@ -232,7 +233,7 @@ public final class Roster {
 
   /** How long to let better placed members go first when no leader has set an order. */
   public long turn(long now) {
-    long own = health.unfitToLead() ? Contact.FAR : distance(now);
+    long own = health.unfitToLead() ? Contact.FAR : distanceWithPauses(now);
     return rank(self.name(), own, now) * timing.stagger() + random.nextLong(timing.stagger());
   }
 
@@ -254,6 +255,15 @@ public final class Roster {
     return Math.min(distance, Contact.FAR);
   }
 
+  /**
+   * Of two neighbours, the one whose machine runs it more steadily stands first. Only a member that
+   * loses half of its time falls behind the next region.
+   */
+  private long distanceWithPauses(long now) {
+    long pauseNanos = (long) (health.pausedShare() * timing.heartbeat());
+    return Math.min(distance(now) + pauseNanos, Contact.FAR);
+  }
+
   /** How many of the other voters should stand before the one of this name and distance. */
   public int rank(String name, long distance, long now) {
     int rank = 0;
@@ -270,7 +280,7 @@ public final class Roster {
 
   /** How many voters are better placed to lead than this member, and have not answered lately. */
   public int silentRivals(String leader, long since, long now) {
-    long own = distance(now);
+    long own = distanceWithPauses(now);
     return (int)
         otherVoters().stream()
             .filter(other -> !other.name().equals(leader) && !other.hasAnsweredSince(since))

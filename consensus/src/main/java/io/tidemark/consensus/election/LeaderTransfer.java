@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when a leader hands over, and to whom: at an operator's request, when its own disk or
  * store has stalled or it is stopping, when it is slow and another member is not, or when another
- * member is preferred by the operator or clearly nearer to a majority.
+ * member is preferred by the operator, clearly nearer to a majority, or on a steadier machine.
  *
  * <p>It hands over only once every entry is committed. Followers that are cut off then keep a lease
  * on nothing that could turn Invalid, so the voters need not wait for the leases to run out. The
@@ -28,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderTransfer {
   /** A move costs a pause and a cold leader, so it must gain this much, and 15%. */
   private static final long LEAST_GAIN_NANOS = Duration.ofMillis(12).toNanos();
+
+  /** A leader that is kept from running leaves only for a member that is so many times less so. */
+  private static final int STEADIER_TIMES = 3;
+
+  /**
+   * Pauses take this share of the time on a host that withholds about a third of it, as most are
+   * too short to count (journal/steady-leaders.md).
+   */
+  private static final double SHAKY = 0.08;
 
   /** How many leases an operator's choice has in which to catch up. */
   private static final int REQUEST_LEASES = 20;
@@ -245,9 +254,19 @@ public final class LeaderTransfer {
     followers.all().stream()
         .filter(follower -> !follower.isSlow() && isWorthAPause(follower, now))
         .filter(follower -> follower.contact().distance(now) < Contact.FAR)
+        .filter(follower -> !isPaused || isClearlySteadier(follower.contact(), now))
         .min(bestFirst(now))
         .ifPresent(best -> begin(best, Cause.SLOW, "its own " + slowPart + " is slow", now));
     return attempt != null;
+  }
+
+  /**
+   * Where every host withholds time, some member is always having a better moment. So it must have
+   * been paused far less for some seconds, and less still if it is farther from a majority.
+   */
+  private boolean isClearlySteadier(Contact other, long now) {
+    double farther = (double) (other.distance(now) - roster.distance(now)) / timing.lease();
+    return health.pausedShare() > STEADIER_TIMES * other.pausedShare() + Math.max(0, farther);
   }
 
   /**
@@ -288,6 +307,8 @@ public final class LeaderTransfer {
     } else if (now - wellPlacedAt >= timing.settle()) {
       if (rankOf(best, now) < ownRank()) {
         begin(best, Cause.OTHER, "the operator prefers it", now);
+      } else if (best.contact().neighbour()) {
+        begin(best, Cause.SLOW, "its own machine keeps it from running more often", now);
       } else {
         begin(best, Cause.DISTANCE, "that is nearer to a majority", now);
       }
@@ -320,14 +341,20 @@ public final class LeaderTransfer {
 
   private boolean isBetterPlaced(Progress follower, long now) {
     int rank = rankOf(follower, now);
-    return rank == ownRank() ? clearlyNearer(follower, now) : rank < ownRank();
+    if (rank != ownRank()) {
+      return rank < ownRank();
+    }
+    Contact other = follower.contact();
+    // If a neighbour seems nearer, that is only this member's own load.
+    return other.neighbour()
+        ? health.pausedShare() > SHAKY && !follower.isSlow() && isClearlySteadier(other, now)
+        : other.pausedShare() < Math.max(SHAKY, health.pausedShare())
+            && isClearlyNearer(other, now);
   }
 
-  private boolean clearlyNearer(Progress follower, long now) {
+  private boolean isClearlyNearer(Contact other, long now) {
     long own = roster.distance(now);
-    long gain = own - follower.contact().distance(now);
-    // If a neighbour seems better placed, that is only this member's own load.
-    return gain >= Math.max(LEAST_GAIN_NANOS, own * 3 / 20) && !follower.contact().neighbour();
+    return own - other.distance(now) >= Math.max(LEAST_GAIN_NANOS, own * 3 / 20);
   }
 
   private void begin(Progress successor, Cause cause, String reason, long now) {

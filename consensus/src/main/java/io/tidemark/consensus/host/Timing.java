@@ -132,6 +132,11 @@ public record Timing(long lease) {
     return lease * 10;
   }
 
+  /** Machines are compared by how much they were paused in about this long: 4 s. */
+  public long pauseMemory() {
+    return lease * 10;
+  }
+
   /** How long a member must have been better placed before it is made leader: 2 s. */
   public long settle() {
     return lease * 5;

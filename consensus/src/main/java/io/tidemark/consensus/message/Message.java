@@ -240,7 +240,8 @@ public sealed interface Message {
    * @param stamp the hello's, on the asker's clock
    * @param answeredAt on the clock of the member that answers
    * @param date the same moment on its wall clock
-   * @param distanceNanos how far the member is from its nearest majority
+   * @param distanceNanos how far the member is from its nearest majority, its pauses included
+   * @param pausedPermille for how much of the last seconds its process was kept from running
    * @param members the last two lists in its log, the later last
    * @param formerMembers the last machine of each name that earlier lists had, and the last lacks
    * @param newcomers the machines that it is configured for or was called by, and its log has never
@@ -266,6 +267,7 @@ public sealed interface Message {
       DiskState disk,
       boolean stalled,
       long distanceNanos,
+      int pausedPermille,
       List<Membership> members,
       List<NodeId> formerMembers,
       List<NodeId> newcomers,

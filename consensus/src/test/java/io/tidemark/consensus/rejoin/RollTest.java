@@ -72,6 +72,7 @@ class RollTest {
         disk,
         false,
         0,
+        0,
         List.of(MEMBERS),
         List.of(),
         List.of(),

@@ -290,6 +290,7 @@ public final class MessageCodec {
         .setDisk(Peer.Report.DiskState.valueOf(m.disk().name()))
         .setStalled(m.stalled())
         .setDistanceNanos(m.distanceNanos())
+        .setPausedPermille(m.pausedPermille())
         .addAllMembers(m.members().stream().map(l -> ByteString.copyFrom(l.encode())).toList())
         .addAllFormerMembers(m.formerMembers().stream().map(MessageCodec::encode).toList())
         .addAllNewcomers(m.newcomers().stream().map(MessageCodec::encode).toList())
@@ -318,6 +319,7 @@ public final class MessageCodec {
         m.getDisk() == Peer.Report.DiskState.INTACT ? DiskState.INTACT : DiskState.LOST,
         m.getStalled(),
         natural(m.getDistanceNanos()),
+        Math.clamp(m.getPausedPermille(), 0, 1000),
         m.getMembersList().stream().map(l -> Membership.decode(l.asReadOnlyByteBuffer())).toList(),
         m.getFormerMembersList().stream().map(MessageCodec::decode).toList(),
         m.getNewcomersList().stream().map(MessageCodec::decode).toList(),

@@ -105,6 +105,7 @@ class MessageCodecTest {
               Message.DiskState.LOST,
               false,
               20_000_000,
+              35,
               List.of(Membership.founders(List.of("a", "b"))),
               List.of(new NodeId("gone", 2)),
               List.of(new NodeId("new", 1)),

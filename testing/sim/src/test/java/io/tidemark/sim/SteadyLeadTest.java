@@ -1,0 +1,149 @@
+package io.tidemark.sim;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.store.window.WindowLimits;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A move costs a pause and a cold leader, so the lead stays unless another place is better. */
+class SteadyLeadTest {
+  private static Scenario settled(Profile profile) {
+    var s = new Scenario(profile, 1);
+    s.run(ofSeconds(10)); // A new leader is excused for this long.
+    return s;
+  }
+
+  /** Every few seconds, its host withholds two thirds of the time for 0.3 s. */
+  private static void withholdInBursts(Scenario s, Machine machine) {
+    s.world.after(
+        s.world.millis(1500, 3500),
+        () -> {
+          for (int i = 0; i < 10; i++) {
+            pauseAt(s, machine, 30 * i, 20);
+          }
+          withholdInBursts(s, machine);
+        });
+  }
+
+  private static void pauseAt(Scenario s, Machine machine, int afterMillis, int forMillis) {
+    s.world.after(afterMillis * World.MS, machine.running()::pause);
+    s.world.after((afterMillis + forMillis) * World.MS, machine.running()::resume);
+  }
+
+  private static void write(Scenario s, Machine at, int count) {
+    for (int i = 0; i < count; i++) {
+      var move = s.clients.newMove().as(false, 0, Bank.Kind.PLAIN);
+      var _ = s.clients.write(at.running(), List.of(move));
+    }
+  }
+
+  @Test
+  void theLeadStaysWhereEveryHostWithholdsTimeInBursts() {
+    Scenario s = settled(Profile.reference(7));
+    s.allBut(s.leader()).forEach(machine -> withholdInBursts(s, machine));
+    s.run(ofSeconds(4));
+    long term = s.term();
+
+    withholdInBursts(s, s.leader());
+    s.run(ofSeconds(20));
+
+    assertThat(s.term()).isEqualTo(term);
+  }
+
+  @Test
+  void aLeaderThatIsStarvedForGoodStillLeavesForSuchAHost() {
+    Scenario s = settled(Profile.reference(7));
+    Machine old = s.leader();
+    s.allBut(old).forEach(machine -> withholdInBursts(s, machine));
+    s.run(ofSeconds(3));
+
+    s.ration(old);
+
+    assertThat(s.leaderAmong(s.allBut(old))).isIn(s.region("east"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderOnAShakyHostLeavesOnlyForASteadyNeighbour(boolean neighboursAreShaky) {
+    Scenario s = settled(Profile.reference(7));
+    Machine old = s.leader();
+    long term = s.term();
+
+    for (Machine shaky : neighboursAreShaky ? s.region("east") : List.of(old)) {
+      for (int i = 0; i < 200; i++) {
+        pauseAt(s, shaky, 100 * i, 12);
+      }
+    }
+    s.run(ofSeconds(20));
+
+    assertThat(s.leader()).isIn(s.region("east"));
+    assertThat(s.term()).isEqualTo(neighboursAreShaky ? term : term + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void ofTwoNeighboursTheSteadierSucceedsALostLeader(int shaky) {
+    Scenario s = settled(Profile.reference(7));
+    Machine old = s.leader();
+    List<Machine> neighbours = s.region("east").stream().filter(m -> !m.equals(old)).toList();
+    for (int i = 0; i < 30; i++) {
+      pauseAt(s, neighbours.get(shaky), 100 * i, 12);
+    }
+    s.run(ofSeconds(3));
+
+    old.kill();
+
+    assertThat(s.leaderAmong(s.allBut(old))).isEqualTo(neighbours.get(1 - shaky));
+  }
+
+  @Test
+  void theLeadStaysThroughAnImportInWhichTheEnginesFallBehindByTurns() {
+    Scenario s = settled(Profile.reference(3).withWindow(new WindowLimits(1000, 1 << 30, 64)));
+    long term = s.term();
+    Machine leader = s.leader();
+    List<Machine> turns = List.of(s.allBut(leader).getFirst(), leader);
+
+    for (int turn = 0; turn < 4; turn++) {
+      Machine behind = turns.get(turn % 2);
+      behind.stallEngine(true);
+      write(s, leader, 700);
+      s.run(ofSeconds(4));
+      behind.stallEngine(false);
+      s.run(ofSeconds(2));
+    }
+
+    assertThat(s.term()).isEqualTo(term);
+  }
+
+  @Test
+  void theLeadStaysWhileEveryNodeIsOfferedMoreThanItCanRun() {
+    Scenario s = settled(Profile.reference(3));
+    long term = s.term();
+    s.cluster.machines().forEach(machine -> machine.slowRuns(20 * World.MS));
+
+    for (int second = 0; second < 10; second++) {
+      s.cluster.machines().forEach(machine -> write(s, machine, 200));
+      s.run(ofSeconds(1));
+    }
+
+    assertThat(s.clients.attempts()).filteredOn(Attempt::over).hasSizeBetween(100, 5000);
+    assertThat(s.term()).isEqualTo(term);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 16})
+  void theLeadStaysInOneOfTwoEquallyNearRegionsThoughItsLoadDelaysItsMessages(int delayMillis) {
+    Scenario s = settled(Profile.reference(3)); // East and central are each other's majority.
+    long term = s.term();
+    Machine leader = s.leader();
+
+    s.network.between(List.of(leader), s.allBut(leader), l -> l.delayBy(delayMillis * World.MS));
+    s.run(ofSeconds(20));
+
+    assertThat(s.term()).isEqualTo(term);
+  }
+}
