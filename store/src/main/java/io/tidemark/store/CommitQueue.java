@@ -1,6 +1,7 @@
 package io.tidemark.store;
 
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.data.batch.AppendFinder;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class CommitQueue {
   private static final long MOST_BYTES = Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 32);
 
   private final LongFunction<List<TxBatch>> log;
+  private final boolean hasOnlyAppends;
   private final Queue<TxBatch> arrived = new ConcurrentLinkedQueue<>();
   private final Deque<TxBatch> seen = new ArrayDeque<>();
   private final AtomicLong bytes = new AtomicLong();
@@ -27,7 +29,14 @@ public final class CommitQueue {
   /** The store has committed each later batch, and did not get it as part of a whole state. */
   private volatile long followsAfterSeqno;
 
-  CommitQueue(long committedSeqno, LongFunction<List<TxBatch>> log) {
+  /**
+   * Begins empty.
+   *
+   * @param hasOnlyAppends whether a batch keeps only its list of appended rows. Large values would
+   *     otherwise fill the queue within a moment, and send its reader to the disk for them
+   */
+  CommitQueue(long committedSeqno, LongFunction<List<TxBatch>> log, boolean hasOnlyAppends) {
+    this.hasOnlyAppends = hasOnlyAppends;
     this.log = log;
     this.followsAfterSeqno = committedSeqno;
     this.committedSeqno = committedSeqno;
@@ -49,7 +58,7 @@ public final class CommitQueue {
       seen.add(batch);
     }
     while (!seen.isEmpty() && seen.getFirst().lastSeqno() <= seqno) {
-      bytes.addAndGet(-UndrainedBatches.sizeOf(seen.removeFirst()));
+      bytes.addAndGet(-sizeOf(seen.removeFirst()));
     }
     return List.copyOf(seen);
   }
@@ -75,10 +84,14 @@ public final class CommitQueue {
 
   void add(TxBatch batch) {
     if (bytes.get() < MOST_BYTES) {
-      bytes.addAndGet(UndrainedBatches.sizeOf(batch));
-      arrived.add(batch);
+      bytes.addAndGet(sizeOf(batch));
+      arrived.add(hasOnlyAppends ? batch.withoutPayload() : batch);
     }
     committedSeqno = batch.lastSeqno();
+  }
+
+  private long sizeOf(TxBatch batch) {
+    return hasOnlyAppends ? AppendFinder.rowsOf(batch).heldBytes() : UndrainedBatches.sizeOf(batch);
   }
 
   void stateReplaced(long seqno) {

@@ -61,12 +61,18 @@ public final class Store {
 
   /** A queue of the batches that are committed from now on, for as long as the store is used. */
   public CommitQueue followCommits() {
-    return followCommits(_ -> List.of());
+    return follow(new CommitQueue(committed().seqno(), _ -> List.of(), false));
   }
 
-  /** The same, given a way to read some of the log's batches after a sequence number, or none. */
-  public CommitQueue followCommits(LongFunction<List<TxBatch>> log) {
-    var queue = new CommitQueue(committed().seqno(), log);
+  /**
+   * The same for a reader of appended rows alone, which it must ask {@code AppendFinder} for. It
+   * gives a way to read some of the log's batches after a sequence number, or none.
+   */
+  public CommitQueue followAppends(LongFunction<List<TxBatch>> log) {
+    return follow(new CommitQueue(committed().seqno(), log, true));
+  }
+
+  private CommitQueue follow(CommitQueue queue) {
     followers.add(queue);
     return queue;
   }

@@ -82,7 +82,7 @@ public final class ReceiptKeeper {
     this.engine = engine;
     this.log = log;
     this.clock = clock;
-    feeder = new TreeFeeder(store.followCommits(this::batchesAfter), limits);
+    feeder = new TreeFeeder(store.followAppends(this::batchesAfter), limits);
     countersigning = new Countersigning(host, clock.getAsLong());
     writes = new TreeWrites(host, limits);
     rebuiltAtNanos = clock.getAsLong() - REBUILD_GAP_NANOS;

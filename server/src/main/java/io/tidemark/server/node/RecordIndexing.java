@@ -33,7 +33,7 @@ final class RecordIndexing implements AutoCloseable {
         new RecordIndexes(
             storage.folder().path().resolve(RecordIndexes.FOLDER_NAME),
             storage.engine(),
-            store.followCommits(seqno -> batchesAfter(seqno, storage.log().reader())),
+            store.followAppends(seqno -> batchesAfter(seqno, storage.log().reader())),
             catalogs,
             System::nanoTime);
     loop = new DutyLoop("indexer", this::step, onFailure);

@@ -79,7 +79,7 @@ public final class GrowingTree {
         "the tree skips nothing",
         batch.firstSeqno(),
         hashedSeqno);
-    bytesRead += batch.payload().length;
+    bytesRead += batch.loggedBytes();
     Appends rows = AppendFinder.rowsOf(batch);
     rows.prefetch();
     for (int from = rows.firstAbove(hashedSeqno); from < rows.count(); from += places.length) {

@@ -89,7 +89,7 @@ final class IndexedLedger
         new RecordIndexes(
             folder,
             engine,
-            store.followCommits(this::readLog),
+            store.followAppends(this::readLog),
             catalog,
             () -> nanos,
             postingsInRun);

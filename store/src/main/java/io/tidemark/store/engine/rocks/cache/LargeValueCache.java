@@ -93,6 +93,17 @@ public final class LargeValueCache implements AutoCloseable {
     seqno = newSeqno;
   }
 
+  /** Starts fetching the places of the first few hashes, so that their puts do not wait in turn. */
+  void prefetch(long[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += ringOf(hashes[i]).prefetch(hashes[i]);
+    }
+    if (sum == Long.MIN_VALUE + 1) {
+      Thread.onSpinWait(); // Harmless, and keeps the compiler from dropping the reads.
+    }
+  }
+
   /** Replaces a key's entry. An empty value deletes the key. Only the flush calls it. */
   void put(byte[] key, long hash, ByteWriter stored) {
     ValueRing ring = ringOf(hash);

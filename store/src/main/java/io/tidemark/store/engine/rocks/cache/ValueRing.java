@@ -102,6 +102,11 @@ final class ValueRing {
     }
   }
 
+  /** Starts fetching a hash's bucket from memory. The result means nothing. */
+  long prefetch(long hash) {
+    return index.get(JAVA_LONG, bucketOf(hash));
+  }
+
   /** A page's first touch can take milliseconds, which must not pass under the lock. */
   void touchAhead(int contentBytes) {
     long end = head - firstHead() + sizeOf(contentBytes);
@@ -111,9 +116,13 @@ final class ValueRing {
     }
   }
 
+  private long bucketOf(long hash) {
+    return Math.unsignedMultiplyHigh(hash, index.byteSize() / BUCKET_BYTES) * BUCKET_BYTES;
+  }
+
   /** The offset of the slot in use with the hash's tag, or else of its bucket's oldest slot. */
   private long slotFor(long hash) {
-    long first = Math.unsignedMultiplyHigh(hash, index.byteSize() / BUCKET_BYTES) * BUCKET_BYTES;
+    long first = bucketOf(hash);
     long oldest = first;
     for (long slot = first; slot < first + BUCKET_BYTES; slot += Long.BYTES) {
       if (positionFor(slot, hash) != 0) {
