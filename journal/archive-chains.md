@@ -47,6 +47,8 @@ Each was put into a copy of the package, and run with seeds 0 to 39.
 
 The last bug still passes. By reading, the gate judges before and after the load, so it takes two failures.
 
+The chains used to forget the IDs that a recovery had given up whenever a take-over went to another place. They now keep them, and no restore from the new place gives one.
+
 ## What it leaves out
 
 - The load into RocksDB, the command's options, `init --from`, and the rule about old nodes. Tests on real nodes have those.

@@ -84,4 +84,7 @@ At 4af46e8f, the 13 scripts that had shown losses and wrong answers all held, an
 - Three controls now pass `--give-up`. A backup is itself an act of the audit trail, so the archive is always at least one commit past it.
 - The scripts take any failure of the restore for a refusal. The reviewer read the four refusals, and each was for the right reason.
 
-A refusal advises `--old-archive-lost` for an archive that cannot be read, even if only the folder's keys are old. It names that cause first.
+## Old keys are no lost archive
+
+A refusal used to advise `--old-archive-lost` for any archive that could not be read, even if only the folder's keys were old. The option then dropped all that this archive knew. The model test of chains had met that, and avoided giving the option with old keys.
+Now a key that is missing, or that its service does not unwrap, refuses a take-over whatever the options, and the chains give the option with every old file of keys. Without the fix, 7 of 150 chains then lose a commit or a revocation. If the key is gone for good, the operator must put the archive out of reach, which nobody does by mistake.

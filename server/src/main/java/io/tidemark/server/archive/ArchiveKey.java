@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.server.keys.DataKey;
 import io.tidemark.server.keys.Keyring;
+import io.tidemark.server.keys.MissingKeyException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -183,7 +184,7 @@ public final class ArchiveKey {
   }
 
   private static IOException lacking(String name, String id) {
-    return new IOException(
+    return new MissingKeyException(
         "%s needs key %s, which this archive.key lacks. Copy the newest one here, from the cluster's certs/ or from another node"
             .formatted(name, id));
   }

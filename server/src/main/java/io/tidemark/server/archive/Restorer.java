@@ -2,12 +2,14 @@ package io.tidemark.server.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Throwables;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.archive.RestoreGate.Evidence;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.keys.MissingKeyException;
 import io.tidemark.server.provenance.Signers;
 import io.tidemark.server.transfer.Restoration;
 import io.tidemark.server.transfer.Restoration.Hindsight;
@@ -171,6 +173,7 @@ public final class Restorer implements Restoration.Fate {
     try {
       parents.add(heir.findParent(source, place -> reach(heir, place)));
     } catch (IOException e) {
+      requireKeys(e);
       if (order.takesOver && !order.isOldArchiveLost) {
         throw new IOException(
             ("the archive has gone on from %s to a place that cannot be read (%s). Bring that"
@@ -188,6 +191,7 @@ public final class Restorer implements Restoration.Fate {
       isOwnInUse = !heir.visit(heir.url(), archive -> Succession.of(archive).isEmpty());
       reached.add(heir.url());
     } catch (IOException e) {
+      requireKeys(e);
       if (order.source == null) {
         throw new IOException(
             "cannot read the revocations in the archive: %s. If it is meant to be new, make that folder; for a bucket that is lost, give init another"
@@ -201,6 +205,7 @@ public final class Restorer implements Restoration.Fate {
     try {
       parents.add(heir.findParent(lastKnown, place -> reach(heir, place)));
     } catch (IOException e) {
+      requireKeys(e);
       if (isNeeded) {
         throw new IOException(
             ("the old cluster's archive %s cannot be read: %s. It has the latest commits and revocations, and"
@@ -209,6 +214,20 @@ public final class Restorer implements Restoration.Fate {
             e);
       }
       parentsFault = Heir.parentIsNotTold(lastKnown, e);
+    }
+  }
+
+  /**
+   * No option excuses a place that only these keys cannot open, since its commits are all there.
+   */
+  private void requireKeys(IOException failure) throws IOException {
+    if (order.takesOver
+        && Throwables.getCausalChain(failure).stream()
+            .anyMatch(MissingKeyException.class::isInstance)) {
+      throw new IOException(
+          "a take-over must read the archive, and this node lacks a key for that: "
+              + failure.getMessage(),
+          failure);
     }
   }
 
@@ -379,6 +398,7 @@ public final class Restorer implements Restoration.Fate {
         try {
           known.add(evidenceIn(heir, place));
         } catch (IOException e) {
+          requireKeys(e);
           String fault = "the end of %s cannot be read: %s".formatted(place, e.getMessage());
           if (order.takesOver) {
             throw new IOException(fault + ". Mend it, or give --old-archive-lost", e);

@@ -56,9 +56,14 @@ public final class DataKey {
   public synchronized byte[] secret() throws IOException {
     if (secret == null) {
       KeyService service = requireNonNull(wrapped).service();
-      byte[] given = service.unwrap(wrapped.bytes());
+      byte[] given;
+      try {
+        given = service.unwrap(wrapped.bytes());
+      } catch (IOException e) {
+        throw new MissingKeyException(e);
+      }
       if (given.length != BYTES || !fingerprintOf(given).equals(fingerprint)) {
-        throw new IOException(
+        throw new MissingKeyException(
             "%s did not unwrap key %s to the bytes that it had wrapped"
                 .formatted(service.program(), id()));
       }

@@ -15,6 +15,7 @@ import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.heads.HeadVerifier;
 import io.tidemark.server.identity.CertificateAuthority;
 import io.tidemark.server.keys.Keyring;
+import io.tidemark.server.keys.MissingKeyException;
 import io.tidemark.server.provenance.SignatureRecord;
 import io.tidemark.server.provenance.SignedSince;
 import io.tidemark.server.provenance.SigningNode;
@@ -54,7 +55,7 @@ class ArchiveKeyTest {
 
     assertThat(under(rotated).get("c/old")).isEqualTo(PAID);
     assertThatThrownBy(() -> under(first).get(chunk))
-        .isExactlyInstanceOf(IOException.class)
+        .isExactlyInstanceOf(MissingKeyException.class)
         .hasMessageContaining("needs key " + rotated.newest().id());
   }
 

@@ -245,8 +245,8 @@ final class Chain {
       assertThat(orders).as("the orders without a take-over").isLessThan(MOST_ORDERS);
       Order order = anyOrder(true);
       TxId named = random.nextInt(4) == 0 ? pick(head.history()).id : null;
-      // With an old file of keys, the option would also excuse places that only those cannot open.
-      boolean callsItLost = order.meetsALostPlace() && order.folder().keys().equals(folder.keys());
+      // An operator may take an archive for lost that only an old file of keys cannot open.
+      boolean callsItLost = order.meetsALostPlace() || !order.folder().keys().equals(folder.keys());
       var consent = new Consent(named, false, callsItLost);
       // It takes a run for each call, so a chain does it once for each kind of source.
       if (!callsItLost
@@ -298,9 +298,6 @@ final class Chain {
   private void succeed(Order order, Restored done) throws IOException {
     if (order.own() != folder.place() && order.places().contains(folder.place())) {
       folder.place().next = order.own();
-    }
-    if (order.own() != folder.place()) {
-      givenUp.clear();
     }
     order.own().isMarked = false;
     replaced.add(real);
