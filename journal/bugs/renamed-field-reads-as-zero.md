@@ -43,7 +43,9 @@ The same can meet an older version after `app activate`, on a row with a newer f
 
 A record with either annotation leaves the fast path.
 
-Three cases escape. Two fields that swap names look unchanged. A `getAmount()` that stays behind makes `amount` a field of the
+A swap that was declared with two aliases also read wrongly, since Jackson prefers a field's own name to another's alias. So did one field that took another's former name. Both are now errors.
+
+Three cases escape. Two fields that swap names with no alias are the same class as two that change places, which must go on working. A `getAmount()` that stays behind makes `amount` a field of the
 type. And Jackson runs the constructor before the check, so what that throws on a zero comes first.
 
 ## Failed tries and wrong guesses

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.CreatorProperty;
 import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
@@ -91,8 +92,12 @@ final class WholeObject extends DelegatingDeserializer {
 
     boolean needsPrimitives =
         isAtStart && context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+    boolean isStored = context.getConfig().getProblemHandlers() != null;
     for (Iterator<SettableBeanProperty> fields = type.properties(); fields.hasNext(); ) {
       SettableBeanProperty field = fields.next();
+      if (isStored) {
+        requireUnusedFormerNames(type, field, context);
+      }
       if (names.undeclared != null && !names.include(field, context)) {
         throw mayBeRenamed(names.undeclared, field.getName());
       }
@@ -104,6 +109,23 @@ final class WholeObject extends DelegatingDeserializer {
       }
     }
     return value;
+  }
+
+  /** Jackson would pass over such an alias, and give the old value to the name's new bearer. */
+  private void requireUnusedFormerNames(
+      BeanDeserializerBase type, SettableBeanProperty field, DeserializationContext context) {
+    for (PropertyName former : field.findAliases(context.getConfig())) {
+      String name = former.getSimpleName();
+      SettableBeanProperty bearer = type.findProperty(name);
+      if (bearer != null && !bearer.getName().equals(field.getName())) {
+        throw new IllegalStateException(
+            """
+            in %s, "%s" is both a field and the former name of "%s", and a stored row does not \
+            say which it means. Give that field a name that no other has had\
+            """
+                .formatted(handledType().getName(), name, field.getName()));
+      }
+    }
   }
 
   private IllegalStateException mayBeRenamed(String undeclared, String missing) {

@@ -77,6 +77,29 @@ class StoredRowTest {
     assertThat(Json.write(read)).isEqualTo(json("{'to':'b','cents':700}"));
   }
 
+  record Swapped(@JsonAlias("fee") long amount, @JsonAlias("amount") long fee) {}
+
+  record Shifted(@JsonAlias("amount") long gross, @JsonAlias("fee") long amount) {}
+
+  @ParameterizedTest
+  @ValueSource(classes = {Swapped.class, Shifted.class})
+  void aFormerNameThatAnotherFieldNowHasIsAnError(Class<?> type) {
+    assertThatThrownBy(() -> Json.readStored(json("{'amount':700,'fee':1}"), type))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContainingAll(type.getName(), "both a field and the former name");
+  }
+
+  record KeepsAGetter(String to, @JsonAlias("amount") long cents) {
+    public long getAmount() {
+      return cents;
+    }
+  }
+
+  @Test
+  void aFormerNameMayStillBeWrittenForOlderVersions() {
+    assertThat(Json.readStored(ROW, KeepsAGetter.class).cents()).isEqualTo(700);
+  }
+
   @Test
   void addingOrDroppingAFieldNeedsNoDeclaration() {
     assertThat(Json.readStored(ROW, Added.class)).isEqualTo(new Added("b", 700, 0, null));
