@@ -698,6 +698,7 @@ paths:
     post:
       operationId: revoke
       summary: Shuts out one certificate, or every certificate of an identity. For administrators.
+      description: It is answered once no node shows that caller data, which takes 11 s if one is out of reach.
       parameters:
         - {name: serial, in: query, description: In hexadecimal., schema: {type: string}}
         - {name: name, in: query, schema: {type: string}, example: bank-999}

@@ -1,6 +1,6 @@
 # A cut-off node went on showing a revoked bank the data that it had
 
-Kind: security. State: open for the first 10 s.
+Kind: security. State: fixed from the moment that a revocation is answered.
 
 **Found by** a model reviewing the code at a67a63e. The manual admitted it.
 
@@ -37,7 +37,11 @@ before its revocation. Now the bound holds for every role, and the exception goe
 Only root and the node's own user read in an outage, and both can read the data folder anyway. That needs no new header. `LocalSocketsTest` covers it.
 It costs one read of the kernel's table of sockets for each such connection in an outage, and the reader needs `sudo`.
 
-`cert revoke` now also returns only once every node has the revocation, or has stopped showing data (`CutOffIT.theWaitAfterARevocationOutlastsACutOffNodesRights`). While a node is down, that takes 11 s.
+**Fourth fix.** `cert revoke` came to return only once every node had the revocation, or had stopped showing data. `POST /v1/revoke` and the Java client still returned at the commit.
+Now the node that takes the request waits (`RightsSpread`), so the promise is the same on every interface. While a node is down, that takes 11 s. The 10 s after which a single request is `UNKNOWN` had to end at the commit, or no such revocation ever succeeded.
+`replace` and `member remove` ask for no wait, since a node's certificate reads no data and its machine is usually dead.
 
-**What remains.** The 10 s, which `RecentRightsTest.aCutOffNodeServesNobodyOnceARevocationCanHaveCommitted` shows. Commit f0d4c94f showed data only under a lease. That test still failed, since the others commit within the follower's lease.
+`CutOffIT.aCutOffNodeShowsARevokedBankNothing` now reads as soon as the revocation is answered, where it used to sleep for 12 s. It fails without the wait.
+
+**What remains.** The 10 s between the commit and that answer, and the same after a grant is withdrawn. Commit f0d4c94f showed data only under a lease, and still had a window, since the others commit within the follower's lease.
 A node sees the same whether its last message is late or a revocation has committed behind a cut. So every node that answers from its own state has such a window, and only its length can be chosen. A linearizable read asks a majority, and has none.

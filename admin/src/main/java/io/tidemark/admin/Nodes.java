@@ -19,7 +19,6 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.replica.status.Recency;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.server.identity.Identity;
@@ -77,7 +76,6 @@ public final class Nodes implements AutoCloseable {
   private static final Duration STATUS_DEADLINE = Duration.ofSeconds(1);
   private static final Duration HANDSHAKE_DEADLINE = Duration.ofSeconds(5);
   private static final Duration ADMIN_DEADLINE = Duration.ofSeconds(15);
-  private static final Duration LEASE_MARGIN = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   /** By then a leader has missed a node that stopped. */
@@ -279,7 +277,7 @@ public final class Nodes implements AutoCloseable {
   }
 
   /**
-   * Has the leader commit a revocation, and returns its account of what it did.
+   * Has the leader commit a revocation and see it in force, and returns its account of that.
    *
    * @throws NotArchivedException if it is in force, but the archive lacks it
    */
@@ -315,30 +313,6 @@ public final class Nodes implements AutoCloseable {
       scan.getRangeBuilder().setFrom(page.getNext());
     } while (page.hasNext());
     return rows;
-  }
-
-  /**
-   * Waits until no node goes by older rights than those that are Committed now. A node that is not
-   * seen to catch up stops showing data by itself.
-   */
-  public void awaitRightsEverywhere() {
-    long seqno =
-        allStatuses().stream()
-            .mapToLong(status -> status.getApplied().getSeqno())
-            .max()
-            .orElse(Long.MAX_VALUE);
-    try {
-      Await.until(
-          "all nodes to know the latest rights",
-          Recency.BOUND.plus(LEASE_MARGIN),
-          () ->
-              allStatuses().stream()
-                      .filter(status -> status.getCommitted().getSeqno() >= seqno)
-                      .count()
-                  == whereabouts.members().size());
-    } catch (Await.Timeout _) {
-      // The others' rights have run out by now.
-    }
   }
 
   private static AdminReply revokeAt(TidemarkBlockingStub leader, RevokeRequest request) {

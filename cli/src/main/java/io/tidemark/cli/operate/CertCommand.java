@@ -189,7 +189,6 @@ public final class CertCommand {
                   .setName(target.name)
                   .build()));
       noteRevoked(target, register, meant);
-      nodes.awaitRightsEverywhere();
     } catch (NotArchivedException e) {
       noteRevoked(target, register, meant);
       throw new Unfinished("it is revoked", e);

@@ -161,7 +161,11 @@ final class MemberFiles {
   static void revoke(List<Entry> certificates, Register register, Nodes nodes) throws IOException {
     for (Entry entry : certificates) {
       try {
-        nodes.revoke(RevokeRequest.newBuilder().setSerial(entry.identity().serial()).build());
+        nodes.revoke(
+            RevokeRequest.newBuilder()
+                .setSerial(entry.identity().serial())
+                .setAtOnce(true)
+                .build());
       } catch (NotArchivedException e) {
         // An archive that is down must not keep a dead machine from being replaced.
         System.err.println("tidemark: warning: " + e.getMessage());

@@ -22,6 +22,14 @@ public final class Recency {
 
   private volatile long recentUntilNanos = Long.MIN_VALUE;
 
+  /**
+   * How long after a commit no node is recent without it. A node's last sighting falls within a
+   * lease of that commit, and its clock may run slow.
+   */
+  public static Duration outlasted(Duration lease) {
+    return BOUND.plus(lease).multipliedBy(21).dividedBy(20);
+  }
+
   /** Takes the cluster's watermark, as this node knows it under a lease. */
   public void announced(long seqno, long nowNanos) {
     if (ahead.isEmpty() || nowNanos - ahead.getLast().atNanos() >= SPACING_NANOS) {

@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Names;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.membership.MemberChange;
 import io.tidemark.log.NodeId;
 import io.tidemark.replica.answer.Revocations;
@@ -43,6 +44,7 @@ final class Administration {
   private final Forwarder forwarder;
   private final Revocations revocations;
   private final ArchiveService archive;
+  private final RightsSpread spread;
 
   Administration(
       Supplier<NodeConfig> config, Sources sources, Forwarder forwarder, ReceiptIssuer receipts) {
@@ -52,6 +54,7 @@ final class Administration {
     this.forwarder = forwarder;
     revocations = sources.revocations();
     archive = sources.archive();
+    spread = new RightsSpread(forwarder, ConsensusSettings.chosenLease());
   }
 
   CompletableFuture<AdminReply> transferLeader(ReplyChannel origin, Request request) {
@@ -139,7 +142,14 @@ final class Administration {
             id -> {
               LOG.info("{} revoked {} at {}", caller.principal().name(), row.key(), id);
               revocations.refresh(replica.replicaStatus().committed());
-              return archive.awaitRevocations(id).thenApply(_ -> id);
+              origin.liftDeadline();
+              List<String> peers =
+                  request.getRevoke().getAtOnce()
+                      ? List.of()
+                      : config.get().peers().stream().map(NodeConfig.Member::name).toList();
+              return CompletableFuture.allOf(
+                      archive.awaitRevocations(id), spread.await(id, peers, caller))
+                  .thenApply(_ -> id);
             })
         .thenApply(
             id -> done("revoked at " + id + "; every node in touch refuses it within a second"));

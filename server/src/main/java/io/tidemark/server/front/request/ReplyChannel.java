@@ -52,6 +52,9 @@ public abstract class ReplyChannel implements WriteCall.Listener {
     return false;
   }
 
+  /** Says that the request is Committed, and that all it still waits for ends by itself. */
+  public void liftDeadline() {}
+
   /** Holds the client back, so that it cannot send its next request at once. */
   public void slowDown(long nanos) {}
 

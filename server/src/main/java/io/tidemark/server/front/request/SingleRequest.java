@@ -59,13 +59,22 @@ public final class SingleRequest extends ReplyChannel {
   }
 
   private void send(Reply reply) {
-    if (deadline != null) {
-      deadline.cancel(false);
-    }
+    cancelDeadline();
     if (delayNanos == 0) {
       answer.complete(reply);
     } else {
       var _ = mailbox().postLater(() -> answer.complete(reply), delayNanos);
+    }
+  }
+
+  @Override
+  public void liftDeadline() {
+    mailbox().post(this::cancelDeadline);
+  }
+
+  private void cancelDeadline() {
+    if (deadline != null) {
+      deadline.cancel(false);
     }
   }
 

@@ -12,7 +12,6 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.system.front.Https.Answer;
 import io.tidemark.system.operate.Shell;
@@ -21,7 +20,6 @@ import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
-import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TidemarkGrpc.TidemarkBlockingStub;
 import io.tidemark.wire.v1.View;
@@ -50,7 +48,6 @@ class CutOffIT {
   private static final String TOKEN = "Tidemark-Client";
   private static final String NOTICED = "Tidemark-Noticed";
   private static final Duration PATIENCE = Duration.ofMinutes(1);
-  private static final Duration RIGHTS_LAST = Duration.ofSeconds(10);
 
   @Test
   void aWriteThatBecomesInvalidIsShownNowhereAndItsConnectionIsToldOnce(Rig rig) throws Exception {
@@ -405,25 +402,6 @@ class CutOffIT {
   }
 
   @Test
-  void theWaitAfterARevocationOutlastsACutOffNodesRights(Rig rig) throws Exception {
-    String apart = rig.follower();
-    Https bank = rig.https(apart, rig.member("waited-out"));
-    String read = "/v1/kv/notices/waited-out/k?view=committed";
-    var _ = Https.withRecentRights(() -> bank.get(read));
-    rig.cluster.network().partition(List.of(apart));
-    // The wait allows for the default lease, and this cluster's is longer.
-    await()
-        .atMost(PATIENCE)
-        .until(
-            () -> rig.cluster.nodes().status(apart).filter(own -> !own.getHasLease()).isPresent());
-
-    rig.cluster.nodes().revoke(RevokeRequest.newBuilder().setName("waited-out").build());
-    rig.cluster.nodes().awaitRightsEverywhere();
-
-    assertThat(bank.get(read)).matches(Answer::lacksRecentRights);
-  }
-
-  @Test
   void aCutOffNodeShowsARevokedBankNothing(Rig rig) throws Exception {
     String apart = rig.follower();
     Https admin = rig.https(rig.cluster.network().others(List.of(apart)).getFirst(), rig.admin());
@@ -438,8 +416,6 @@ class CutOffIT {
     await()
         .atMost(PATIENCE)
         .until(() -> admin.post("/v1/revoke?name=struck-off", "").code() == 200);
-    // The promise is a time: only a lease renews its rights, and it gets no new one.
-    Thread.sleep(ClusterOptions.PATIENT_LEASE.plus(RIGHTS_LAST));
 
     bank.post("/v1/pins?at=" + own + "&lease_ms=1000", "").ok();
     for (String target :
