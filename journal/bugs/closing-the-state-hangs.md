@@ -1,6 +1,6 @@
 # A disk that filled twice left a node closing its state for ever
 
-Kind: crash or hang. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
+Kind: crash or hang. State: fixed.
 
 **Found by** an independent tester (a model), on a real node whose syncs failed at random.
 
@@ -15,12 +15,14 @@ Besides, the engine waits only 30 s for a close, and then throws an `Error`, at 
 **Failed tries.** Cancelling the background work before the close does not wake the waiting flush. The process cannot open the files again while RocksDB holds their lock.
 Refusing only the resumption after a folder's sync is not possible, since the Java binding fails on that reason before it asks the listener.
 
-**Left.** An embedded store cannot open itself again, so it still lets RocksDB resume. Two more cures were tried, with a program that used only RocksDB 11.8.1:
+**The embedded store** at first still let RocksDB resume, as it could not open itself again. Two more cures were tried, with a program that used only RocksDB 11.8.1:
 
 - Cancelling the background work, with and without `avoid_flush_during_shutdown`, ends the resumption but not its flush. The close still hung, and so did `System.exit`. Such a process must be killed.
 - By my reading, that flush wakes only when another one ends. So I tried to queue a second before cancelling. RocksDB refuses any flush while its writes are stopped.
 
-The node's cure was weighed and not built. The store would have to keep all that it has not flushed, open the engine again and apply that again. As RocksDB's resumption can only be refused as a whole, every full disk that its flush meets would then end the program's open snapshots, and its reads until the opening succeeds. That fault is far more common than this one.
+It now has the node's cure. The Java binding has no call to resume by hand, and RocksDB's resumption can only be refused as a whole. To refuse it and no more would have left a program that repeats its commit, as the manual says, repeating it for ever after any full disk.
+So the store keeps a commit's batches until they are flushed (`Resumption`). The next commit that can write 8 MiB opens the engine again, and applies them again. That was long thought too large, but the sequencer reads only the window, and a snapshot already refuses an engine that is behind it.
+It also cures an exhausted quota, after which a program had to close the store and lose what was pending. It costs the snapshots that are open then.
 
 **Tests.** `FullFolderIT`, seen to fail without the fix. `DatabaseTest.aCloseThatHangsIsAnErrorWhichStopsANode` covers the limit.
 

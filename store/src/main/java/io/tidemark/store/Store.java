@@ -168,6 +168,11 @@ public final class Store {
     return backlog.prepareIn(engine);
   }
 
+  /** Drain thread: the committed batches that {@link #drain} has yet to hand to the engine. */
+  public List<TxBatch> undrained() {
+    return backlog.committed();
+  }
+
   /** The last transaction applied. */
   public TxId head() {
     return window.view().head();

@@ -34,6 +34,10 @@ final class UndrainedBatches {
     return bytes.get();
   }
 
+  List<TxBatch> committed() {
+    return List.copyOf(committed);
+  }
+
   void add(TxBatch batch) {
     pending.add(new Pending(batch, addedBytes));
     addedBytes += ownBytesOf(batch);

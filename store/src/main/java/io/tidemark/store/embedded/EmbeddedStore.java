@@ -67,6 +67,7 @@ public final class EmbeddedStore implements AutoCloseable {
   private final Engine engine;
   private final @Nullable StoreFolder folder;
   private final @Nullable Ticker ticker;
+  private final @Nullable Resumption resumption;
   private final DeployedCatalogs catalogs;
   private final Store store;
   private final Preparer preparer;
@@ -102,6 +103,10 @@ public final class EmbeddedStore implements AutoCloseable {
     this.engine = engine;
     this.ticker = ticker;
     this.folder = folder;
+    this.resumption =
+        folder != null && engine instanceof RocksEngine rocks
+            ? new Resumption(rocks, folder)
+            : null;
     this.durable = engine.position();
     this.clock = options.wallClock();
     this.store = new Store(engine, WindowLimits.defaults());
@@ -464,7 +469,13 @@ public final class EmbeddedStore implements AutoCloseable {
   }
 
   private void makeDurable() {
+    if (resumption != null) {
+      resumption.resumeIfStopped();
+    }
     try {
+      if (resumption != null) {
+        resumption.begin(store.undrained());
+      }
       for (boolean more = true; more; ) {
         more = store.drain();
       }
@@ -474,6 +485,9 @@ public final class EmbeddedStore implements AutoCloseable {
     }
     engine.maintain();
     durable = engine.flush();
+    if (resumption != null) {
+      resumption.end();
+    }
     if (folder != null) {
       folder.recordCommit(durable);
     }

@@ -21,6 +21,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * An embedded store's folder, which may hold its program's files too. It is locked, and keeps a
@@ -30,6 +31,8 @@ import java.util.concurrent.ConcurrentHashMap;
 final class StoreFolder implements AutoCloseable {
   private static final String LOCK = "tidemark.lock";
   private static final String COMMITTED = "tidemark.committed";
+  private static final String PROBE = "tidemark.probe";
+  private static final int PROBE_BYTES = 8 << 20;
   private static final String ALREADY_OPEN = "is already open in this process";
   private static final int ID_BYTES = 2 * Long.BYTES;
 
@@ -110,6 +113,22 @@ final class StoreFolder implements AutoCloseable {
         StateFolder.sync(root);
       }
       recorded = position;
+    } catch (IOException e) {
+      throw EngineFailures.of(e, root);
+    }
+  }
+
+  /** Throws unless the disk takes a write. Nothing else shows what a quota allows. */
+  void requireRoom() {
+    byte[] noise = new byte[PROBE_BYTES];
+    ThreadLocalRandom.current().nextBytes(noise);
+    Path file = root.resolve(PROBE);
+    try {
+      try (var out = new RandomAccessFile(file.toFile(), "rwd")) {
+        out.write(noise);
+      } finally {
+        Files.deleteIfExists(file);
+      }
     } catch (IOException e) {
       throw EngineFailures.of(e, root);
     }

@@ -200,12 +200,26 @@ public final class RocksEngine implements Engine {
         + OpenState.RESERVE_BYTES / 2;
   }
 
-  /**
-   * Throws whatever has made RocksDB stop taking writes. It resumes by itself only after a full
-   * disk, not a quota, and only with four write buffers' room. Opening it again always does.
-   */
+  /** Throws whatever has made RocksDB stop taking writes. Only opening it again resumes them. */
   public void requireWritable() {
     state.database().requireWritable();
+  }
+
+  /**
+   * Closes the state, and opens it at its last flush. Views that were open fail with {@code
+   * UNAVAILABLE}. After a failure the engine is closed, and this may be repeated.
+   */
+  public synchronized void reopen() {
+    if (!closed) {
+      closed = true;
+      state.close();
+    }
+    state = openState();
+    closed = false;
+  }
+
+  public synchronized boolean isOpen() {
+    return !closed;
   }
 
   @Override
@@ -244,10 +258,7 @@ public final class RocksEngine implements Engine {
     state.database().flush();
     state.database().checkNewFiles();
     // The caches and the read state know only the position that they were opened at.
-    closed = true;
-    state.close();
-    state = openState();
-    closed = false;
+    reopen();
   }
 
   @Override
@@ -373,10 +384,7 @@ public final class RocksEngine implements Engine {
       pinnedStates.keep(this::checkpoint);
     }
     folder.stage(checkpoint);
-    closed = true;
-    state.close();
-    state = openState();
-    closed = false;
+    reopen();
     return position;
   }
 

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.NodeProcess;
 import io.tidemark.store.embedded.EmbeddedStore;
@@ -18,6 +17,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Some file systems find that they are full only when a folder is synced. */
 class FullFolderIT {
@@ -44,15 +45,19 @@ class FullFolderIT {
     }
   }
 
-  @Test
-  @KnownIssue(
-      value = "An embedded store cannot commit again after a flush has failed to sync its folder",
-      failsWith = "a later commit")
-  void anEmbeddedStoreResumesAfterAFlushHasFailedToSyncItsFolder(@TempDir Path folder)
+  enum Fault {
+    FOLDER_SYNC,
+    WRITES,
+    MANIFEST,
+    QUOTA
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEmbeddedStoreCommitsAllThatIsPendingOnceThereIsRoom(Fault fault, @TempDir Path folder)
       throws Exception {
     Path data = folder.resolve("data");
     FaultyDisk disk = FaultyDisk.under(data);
-    disk.fillForNamesOf(".blob");
     var builder =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -67,34 +72,59 @@ class FullFolderIT {
     builder.environment().putAll(disk.environment());
     Process program = builder.start();
     try {
-      assertThat(program.inputReader().readLine()).isEqualTo("DISK_FULL");
+      assertThat(program.inputReader().readLine()).isEqualTo("open");
+      switch (fault) {
+        case FOLDER_SYNC -> disk.fillForNamesOf(".blob");
+        case WRITES -> disk.fill();
+        case MANIFEST -> disk.fillFor("MANIFEST");
+        case QUOTA -> disk.exhaustQuota();
+      }
+      program.getOutputStream().close();
+      for (int i = 0; i < 3; i++) {
+        assertThat(program.inputReader().readLine()).isEqualTo("DISK_FULL");
+      }
       disk.mend();
 
-      // RocksDB tries to resume every five seconds.
       assertThat(program.waitFor(Duration.ofSeconds(20))).as("a later commit").isTrue();
       assertThat(program.exitValue()).isZero();
     } finally {
       program.destroyForcibly().waitFor();
     }
+    try (var store = EmbeddedStore.open(data, Program.NOTES)) {
+      for (int i = 0; i < Program.ROWS; i++) {
+        assertThat(store.get(Program.NOTES, Bytes.ofLong(i))).isEqualTo(Notes.noise(i));
+      }
+    }
   }
 
-  /** Commits a row, and tries again for as long as that fails. */
+  /** Commits a row, and tries again for as long as that fails. It adds another meanwhile. */
   static final class Program {
+    static final Table NOTES = Table.of("notes", Table.Layout.LARGE);
+    static final int ROWS = 3;
+
     private Program() {}
 
-    public static void main(String[] arguments) throws InterruptedException {
-      Table notes = Table.of("notes", Table.Layout.LARGE);
-      try (var store = EmbeddedStore.open(Path.of(arguments[0]), notes)) {
-        var _ = store.put(notes, Bytes.ofLong(0), Notes.noise(0));
-        while (true) {
-          try {
-            store.commit();
-            return;
-          } catch (EngineException e) {
-            System.out.println(e.kind());
-            Thread.sleep(Duration.ofSeconds(1));
-          }
+    public static void main(String[] arguments) throws InterruptedException, IOException {
+      try (var store = EmbeddedStore.open(Path.of(arguments[0]), NOTES)) {
+        System.out.println("open");
+        var _ = System.in.read();
+        var _ = store.put(NOTES, Bytes.ofLong(0), Notes.noise(0));
+        var _ = tryToCommit(store);
+        var _ = store.put(NOTES, Bytes.ofLong(1), Notes.noise(1));
+        while (!tryToCommit(store)) {
+          Thread.sleep(Duration.ofMillis(200));
         }
+        var _ = store.put(NOTES, Bytes.ofLong(2), Notes.noise(2));
+      }
+    }
+
+    private static boolean tryToCommit(EmbeddedStore store) {
+      try {
+        store.commit();
+        return true;
+      } catch (EngineException e) {
+        System.out.println(e.kind());
+        return false;
       }
     }
   }

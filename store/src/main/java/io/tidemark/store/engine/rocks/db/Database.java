@@ -250,8 +250,7 @@ public final class Database implements AutoCloseable {
   /** Makes all writes durable. */
   public void flush() {
     try (FlushOptions options = new FlushOptions().setAllowWriteStall(true)) {
-      // After a full disk this fails until RocksDB has resumed. It resumes only when its threads
-      // are idle, and each flush asked of it meanwhile would keep one busy for a second.
+      // After a full disk, each flush that is asked of RocksDB keeps a thread busy for a second.
       requireWritable();
       run(db -> db.flush(options, List.copyOf(columns.values())));
     }

@@ -1,6 +1,8 @@
 package io.tidemark.store.engine.rocks.db;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN;
+import static org.rocksdb.AbstractEventListener.EnabledEventCallback.ON_TABLE_FILE_CREATED;
 
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
@@ -13,29 +15,31 @@ import org.rocksdb.BackgroundErrorReason;
 import org.rocksdb.Status;
 import org.rocksdb.TableFileCreationInfo;
 
-/** What a node's engine does at RocksDB's events, and an embedded store's does not. */
+/** What the engine does at RocksDB's events. */
 public final class NodeListener extends AbstractEventListener {
   private static volatile boolean enabled;
 
   NodeListener() {
-    super(EnabledEventCallback.ON_TABLE_FILE_CREATED, EnabledEventCallback.ON_ERROR_RECOVERY_BEGIN);
+    super(events());
+  }
+
+  private static EnabledEventCallback[] events() {
+    return enabled
+        ? new EnabledEventCallback[] {ON_TABLE_FILE_CREATED, ON_ERROR_RECOVERY_BEGIN}
+        : new EnabledEventCallback[] {ON_ERROR_RECOVERY_BEGIN};
   }
 
   /**
-   * Turns it on for the engines that this process opens from now on. Only a process may do so that
-   * closes them before it exits, or ends by {@link Exit}: a flush that calls into a JVM that has
-   * stopped never returns, and RocksDB's exit handler waits for it.
+   * Has it told of new files too, in the engines that this process opens from now on. Only a
+   * process may do so that closes them before it exits, or ends by {@link Exit}: a flush that calls
+   * into a JVM that has stopped never returns, and RocksDB's exit handler waits for it.
    */
   public static void enable() {
     enabled = true;
   }
 
-  static boolean isEnabled() {
-    return enabled;
-  }
-
   /**
-   * Keeps RocksDB from resuming once a full disk has stopped its writes, so the node must open it
+   * Keeps RocksDB from resuming once a full disk has stopped its writes, so the owner must open it
    * again. To resume it flushes, and after a flush that failed to sync its folder the next one
    * never ends.
    *

@@ -157,7 +157,7 @@ public final class Tuning implements AutoCloseable {
     settings.put("file_checksum_gen_factory", "FileChecksumGenCrc32cFactory");
     return own(Objects.requireNonNull(DBOptions.getDBOptionsFromProps(settings)))
         .setSstFileManager(deletes)
-        .setListeners(NodeListener.isEnabled() ? List.of(listener) : List.of())
+        .setListeners(List.of(listener))
         .setAllowFAllocate(false)
         .setMaxOpenFiles(openFiles(Platform.openFileLimit()))
         .setCreateIfMissing(true)

@@ -34,7 +34,7 @@ class DatabaseTest {
 
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aFlushThatIsRetriedEagerlySucceedsOnceAFullDiskHasRoom() throws Exception {
+  void afterAFullDiskItRefusesFlushesUntilItIsOpenedAgain() throws Exception {
     Path folder = Files.createDirectory(temporary.resolve("db"));
     // Turns direct I/O off, which /dev/full does not take.
     Files.createDirectories(temporary.resolve("direct-io-probe/taken"));
@@ -47,9 +47,12 @@ class DatabaseTest {
       for (Path link : full) {
         Files.deleteIfExists(link);
       }
-      while (!flushes(database)) {
-        Thread.sleep(10);
-      }
+      assertThat(catchThrowableOfType(EngineException.class, database::flush).kind())
+          .isEqualTo(EngineException.Kind.DISK_FULL);
+    }
+    try (var database = new Database(folder, 64 << 20)) {
+      database.write(writes -> writes.delete(Column.LARGE, new byte[] {1}));
+      database.flush();
       assertThat(folder).isDirectoryContaining("glob:**.sst");
     }
   }
@@ -61,15 +64,5 @@ class DatabaseTest {
       links.add(Files.createSymbolicLink(file, Path.of("/dev/full")));
     }
     return links;
-  }
-
-  private static boolean flushes(Database database) {
-    try {
-      database.flush();
-      return true;
-    } catch (EngineException e) {
-      assertThat(e.kind()).isEqualTo(EngineException.Kind.DISK_FULL);
-      return false;
-    }
   }
 }
