@@ -40,6 +40,8 @@ A first design had the mark only. But a restore fills one node, and the others s
 
 They have no mark and may be production, so they serve. One that has not taken its archive over archives nothing, and 0.5.0 has no late take-over. Its node therefore exits before it meets a peer, and names the step to take under 0.4.0. A node that has ever archived skips the question, so an outage of the archive does not hold up an ordinary upgrade.
 
+A node that had never run used to start if its archive did not answer, as that seemed to be no upgrade. But 0.4.0 may have restored it without a take-over, and it would then have served banks and archived nothing. It now exits too. So does a node that 0.5.0 restored, if its archive is lost between the restore and its first start.
+
 ## Tests
 
 `RehearsalGuardTest` for the client's rule, `RehearsalIT` on real nodes, and `RestoredUpgradeIT` with release 0.4.0.

@@ -63,12 +63,9 @@ public final class EarlierRestore {
         return archive.chunksFrom(0).isEmpty();
       }
     } catch (IOException e) {
-      if (!terms.hasBegun()) {
-        return false; // It has never run, so this is no upgrade.
-      }
       throw new IOException(
           "this node of a restored cluster has never archived, and cannot see whether the cluster"
-              + " has taken its archive over. Bring the archive back, or go on under 0.4.0: "
+              + " has taken its archive over. Bring the archive back; if release 0.4.0 restored it, you can also go on under that: "
               + e.getMessage(),
           e);
     }

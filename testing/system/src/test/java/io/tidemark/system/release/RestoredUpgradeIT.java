@@ -51,6 +51,12 @@ class RestoredUpgradeIT {
     shell.ok(previous + "init --dir new --from old --memory 128MiB east=127.0.0.1:" + (port + 3));
     shell.ok(previous + "restore --archive %s new/east-1/node.toml".formatted(archive));
     String start = "start new/east-1/node.toml";
+    shell.ok("mv archive unmounted");
+    try (var refused = shell.start("tidemark " + start)) {
+      refused.awaitOutput("cannot see whether the cluster has taken its archive over");
+      assertThat(refused.finish().exitCode()).isNotZero();
+    }
+    shell.ok("mv unmounted archive");
     try (var _ = shell.start(Shell.PATIENTLY + previous + start)) {
       shell.eventually(previous + "put --dir new --as north notes north/k paid", "Committed");
     }
