@@ -229,3 +229,8 @@ From [guarantees.md](../docs/guarantees.md), "The outside check":
   [restore](../docs/backup.md#restore) to it when the check says that it is waiting. It then judges both clusters as one history.
 - It does not cover changes of members or clock drift.
   It tests that members are kept apart only in queries. It counts the signatures on a receipt, takes every node for a voter, and does not verify them.
+
+## The gateway
+
+Four clients go through one gateway, which is killed every 20 s. Their requests are judged as calls of the Java client, which it wraps, and they resend what was not answered. They were written from the gateway's page, by a model that had read other parts of the server.
+Two rounds of 70 s on three nodes, with faults, judged 625 writes and 19 resends after a broken connection, and found no violation. Events, receipts and the heads that it keeps are not judged through it.

@@ -44,7 +44,9 @@ def parse_arguments() -> argparse.Namespace:
     live.add_argument("--settle", type=float, default=180, help="seconds allowed for finality")
     live.add_argument("--digest", action="store_true", help="hash every replica at the end")
     live.add_argument("--backups", action="store_true", help="begin backups, and break them off")
-    live.add_argument("--no-java", action="store_true", help="leave out the Java client, and gRPC")
+    live.add_argument(
+        "--no-java", action="store_true", help="leave out the Java client, gRPC and the gateway"
+    )
     live.add_argument("--seed", type=int, default=0, help="for the choice of faults")
     live.add_argument(
         "--faults", nargs="+", default=[], choices=["all", *FAULTS], help="on a local demo only"

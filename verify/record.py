@@ -25,6 +25,7 @@ CURRENCY = "VFY"
 NO_REPLY = 0
 JAVA = "java"
 UNARY = "unary"
+GATEWAY = "gateway"
 ANY_NODE = "any"
 CANCELLED = {"declined": "request_cancelled"}
 
@@ -94,7 +95,7 @@ class Op:
     `final` is set on what is asked after the writes have stopped and all faults have ended.
     `java` is set on a call of the Java client, which may make many attempts. Then `connection`
     numbers the client, and `node` is `any` unless it knows only one.
-    `unary` is set on a plain gRPC call.
+    `unary` is set on a plain gRPC call, and `gateway`, with `java`, on a request to the gateway.
     """
 
     kind: str

@@ -7,6 +7,7 @@ ID order. Neither trusts a read, the feed or the history: those are compared wit
 from verify.checker import (
     day,
     faults,
+    gateway,
     past,
     queries,
     reads,
@@ -31,6 +32,7 @@ def judge(nodes: list[str], ops: list[Op]) -> Verdict:
     status.check(facts, verdict)
     writes.check(facts, model, verdict)
     requests.check(facts, model, verdict)
+    gateway.check(facts, model, verdict)
     tallies.check(facts, verdict)
     reads.check(facts, model, verdict)
     streams.check(facts, model, verdict)

@@ -45,6 +45,8 @@ class Promise(Enum):
     NO_REQUEST_ID = "a write without a request ID, counted at the end"
     JAVA_HANDLE = "a write submitted once by the Java client, counted at the end"
     JAVA_TRANSACT = "a transaction of the Java client, counted at the end"
+    GATEWAY_WRITES = "a write that the gateway answered"
+    GATEWAY_RESEND = "one that it had left unanswered before, as when it was killed"
     DECLINE_STANDS = "a duplicate of a Committed decline"
     RETRY_AFTER_INVALID = "a request answered again after it was Invalid"
     FINALITY = "an ID or an unknown write, by the end of the run"

@@ -7,6 +7,7 @@ import ssl
 import time
 import uuid
 from dataclasses import dataclass, replace
+from typing import ClassVar
 from urllib.parse import quote, urlencode, urlsplit
 
 from verify.record import (
@@ -64,12 +65,14 @@ class Token:
 class Connection:
     """Reconnects, under a new number, after any failure. A request is never sent twice."""
 
+    marks: ClassVar[Json] = {}
+
     def __init__(self, context: Context, node: str, identity: ssl.SSLContext | None = None) -> None:
         self.context = context
         self.node = node
         self.timeout = TIMEOUT
         self._identity = identity or context.identity
-        self._http: http.client.HTTPSConnection | None = None
+        self._http: http.client.HTTPConnection | None = None
         self._number = 0
         self._token = Token()
 
@@ -88,7 +91,7 @@ class Connection:
                 method, path, body = "POST", f"call/{procedure}", json.dumps(arguments)
         return self._exchange(kind, ask, method, path, {"wait": wait}, body)
 
-    def write_many(self, writes: list[Json]) -> None:
+    def write_many(self, writes: list[Json]) -> list[Op]:
         """Records each call of one `POST /v1/calls` as a write of its own."""
         for write in writes:
             self.context.knowledge.sending(write)
@@ -98,13 +101,16 @@ class Connection:
         ]
         whole = Op("write", self.node, now(), now(), {}, NO_REPLY)
         if not self._send(whole, "POST", "calls", {}, json.dumps({"calls": calls})):
-            return
+            return []
+        ops = []
         replies = whole.reply["results"] if whole.ok else [whole.reply] * len(writes)
         for write, reply in zip(writes, replies, strict=True):
             http = ERRORS.get(reply["error"], 500) if whole.ok and "error" in reply else whole.http
-            op = replace(whole, ask=write | {"wait": "committed"}, http=http, reply=reply)
-            self.context.record.add(op)
-            self.context.knowledge.learn(op)
+            ask = write | {"wait": "committed"} | self.marks
+            ops.append(replace(whole, ask=ask, http=http, reply=reply))
+            self.context.record.add(ops[-1])
+            self.context.knowledge.learn(ops[-1])
+        return ops
 
     def look_up(self, request: str) -> Op:
         path = f"request/{quote(request, safe='')}"
@@ -199,7 +205,7 @@ class Connection:
             self._http.close()
         self._http = None
 
-    def _open(self) -> http.client.HTTPSConnection:
+    def _open(self) -> http.client.HTTPConnection:
         if self._http is None or self._http.sock is None:
             address = urlsplit(self.context.cluster.nodes[self.node]["url"]).netloc
             self._http = http.client.HTTPSConnection(
@@ -234,7 +240,7 @@ class Connection:
     def _exchange(
         self, kind: str, ask: Json, method: str, path: str, query: Json, body: str | None = None
     ) -> Op:
-        op = Op(kind, self.node, now(), now(), ask, NO_REPLY)
+        op = Op(kind, self.node, now(), now(), ask | self.marks, NO_REPLY)
         if not self._send(op, method, path, query, body):
             return op
         self._token.learn(op)

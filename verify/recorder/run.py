@@ -19,6 +19,7 @@ from verify.recorder.cluster import Cluster, SetupError
 from verify.recorder.connection import Connection, Context, now
 from verify.recorder.day import DAY_KINDS, Day, DayClient
 from verify.recorder.faults import Faults
+from verify.recorder.gateway import GATEWAY_KINDS, Gateway, GatewayUser
 from verify.recorder.java_clients import JAVA_KINDS, JavaUser
 from verify.recorder.knowledge import Knowledge
 from verify.recorder.queries import QUERY_KINDS, Inquirer, lapsing_accounts, lapsing_holds
@@ -129,8 +130,15 @@ def _drive(context: Context, workload: Workload, plan: Plan) -> None:
         for node in context.cluster.nodes
         for kind in DAY_KINDS
     ]
-    with ThreadPoolExecutor(len(clients)) as pool:
+    with ExitStack() as stack:
+        chores = []
+        if plan.java:
+            gateway = stack.enter_context(closing(Gateway(context)))
+            clients += [(GatewayUser(context, workload, gateway), *kind) for kind in GATEWAY_KINDS]
+            chores.append(gateway.kill_repeatedly)
+        pool = stack.enter_context(ThreadPoolExecutor(len(clients) + len(chores)))
         running = [pool.submit(repeat, *client) for client in clients]
+        running += [pool.submit(chore, stop_clients) for chore in chores]
         timer = threading.Timer(plan.seconds, stop_faults.set)
         timer.start()
         try:

@@ -6,9 +6,11 @@ from verify.record import (
     ACCOUNTS,
     AVAILABLE,
     ERRORS,
+    GATEWAY,
     HELD,
     HOLDS,
     JAVA,
+    NO_REPLY,
     PAYMENTS,
     PLAIN,
     POSITIONS,
@@ -197,6 +199,9 @@ class Story(dict[str, Op]):
         for view in ("current", "committed"):
             ask, own = get(view) | {JAVA: True}, value("java", "2.18", "2.18")
             self.add(f"java {view}", "read", "a", ask, own).connection = 300
+        through = pay("pay", 30) | {JAVA: True, GATEWAY: True}
+        self.add("gateway killed", "write", "a", through, {"broken": "reset"}, NO_REPLY)
+        self.add("gateway again", "write", "a", through, done("1.3", duplicate=True))
         self.add("details", "read", "b", listing(ACCOUNTS), rows("2.18", ("m/x", "2.13")))
         paid = [(f"m/n/{txid}", txid) for txid in ("1.3", "2.10", "2.11", "2.12")]
         self.add("payments", "read", "b", listing(PAYMENTS), rows("2.18", *paid))

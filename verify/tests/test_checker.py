@@ -54,6 +54,14 @@ class CheckerTest(unittest.TestCase):
         self.answer("last b", value("second", "1.6", "2.9"))
         self.assert_breaks(Promise.REPLICAS_AGREE)
 
+    def test_the_gateway_answers_before_the_commit(self) -> None:
+        self.story["gateway again"].reply["status"] = "Pending"
+        self.assert_breaks(Promise.GATEWAY_WRITES)
+
+    def test_a_restarted_gateway_pays_again(self) -> None:
+        self.answer("gateway again", done("2.40"))
+        self.assert_breaks(Promise.GATEWAY_RESEND)
+
     def test_a_search_misses_a_payment_with_its_reference(self) -> None:
         self.story["search"].reply["result"]["payments"].clear()
         self.assert_breaks(Promise.REFERENCES)
