@@ -51,7 +51,7 @@ DuckDB 1.5 and pandas 3.0 loaded the files with integers as integers, and IDs as
 
 ## Not done
 
-- A search that reaches the archive looks into each file of its index, so that part does grow with the record: by about 130 files a month. A filter of references for each file, kept on the nodes, would end that.
+- A search that reaches the archive looks into each file of its index, so that part does grow with the record: by about 130 files a month. By reasoning, neither cure is cheap. A filter for each file, kept on the nodes, takes 4 GB a day for each of the three keys if 40,000 payments a second have references, so the disk would not be flat. Merging files in the archive leaves a logarithm of them, but rewrites about 2 TB a month at each level, in files larger than a node's disk.
 - An export costs all the later entries of its banks. The index has each account's sum since any mark, and a query for pages of those would make it independent of age.
 - What three more postings cost a follower was not measured under the full load.
 - An export of a cycle is not signed, and is not in the audit trail.

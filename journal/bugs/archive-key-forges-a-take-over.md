@@ -23,3 +23,5 @@ To drop a real revocation lets a thief back in, and to apply a forged one shuts 
 That half is now fixed without one. After such a recovery only administrators are served until one confirms the revocations, so there is somebody to ask. `recover` lists the unsigned ones and does not apply them (`ArchivedRevocations`). It refuses a caller whom one of them names, since a thief must not judge his own revocation. To keep that list empty, each node stores again, signed, any revocation of its cluster whose object is unsigned.
 
 **Tests.** `ArchiveKeyTest.aTakeOverThatNoNodeHasSignedStopsNobody` is expected to fail. `ArchiveKeyTest.aRecoveryAppliesNoRevocationThatNoNodeHasSigned` failed before the fix, and `LostRevocationIT.revokeSucceedsOnlyOnceTheArchiveHasItAndRecoverAppliesOnlySignedOnes` shows it on real nodes.
+
+**Looked at again.** `init --from --new-authority` refuses a folder without the old `ca.key`, so every real take-over could be vouched for by the old authority. It was still not built. The restoring folder may be older than the authority that the nodes now trust, and release 0.4.0 signs no take-over. In both cases the old cluster would go on beside the new one.
