@@ -73,7 +73,10 @@ final class Operations {
     stage.trial.note(node + " is dead, and is replaced");
     stage.cluster.powerOff(node);
     stage.nodes.revoke(
-        RevokeRequest.newBuilder().setSerial(stage.cluster.folder().serial(node)).build());
+        RevokeRequest.newBuilder()
+            .setSerial(stage.cluster.folder().serial(node))
+            .setAtOnce(true)
+            .build());
     stage.cluster.replaceMachine(node);
     stage.trial.history.add(new Event.OldDisk(stage.trial.history.instant(node)));
     stage.cluster.start(List.of(node));
