@@ -4,7 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.StateSection;
-import io.tidemark.store.history.SplitKeys;
+import io.tidemark.store.engine.SplitKeys;
 import java.util.ArrayList;
 import java.util.List;
 

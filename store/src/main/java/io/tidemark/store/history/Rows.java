@@ -7,6 +7,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.engine.SplitKeys;
 import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.View;
 import java.util.ArrayDeque;

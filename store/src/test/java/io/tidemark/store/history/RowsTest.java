@@ -17,6 +17,7 @@ import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.engine.SplitKeys;
 import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;

@@ -8,11 +8,14 @@ import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import java.util.Arrays;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
+import com.google.common.base.Stopwatch;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tidemark.store.engine.SplitKeys;
+import io.tidemark.store.engine.StateSection;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +24,12 @@ import org.jspecify.annotations.Nullable;
  * Slices may see different versions, because it learns of every write in between by itself.
  */
 public final class KeySurvey implements AutoCloseable {
-  private static final int SLICE_KEYS = 50_000;
+  private static final Logger LOG = LoggerFactory.getLogger(KeySurvey.class);
+
+  /** Of the files. That is tens of thousands of rows. */
+  private static final int SLICE_BYTES = 256 << 10;
+
+  private static final long LEAST_LOGGED_KEYS = 1_000_000;
 
   /**
    * The other cores are for a node that has just started to catch up on. The threads keep the usual
@@ -43,10 +51,11 @@ public final class KeySurvey implements AutoCloseable {
   private final Runnable onStart;
   private final Taker taker;
   private final Runnable onEnd;
-  private final Queue<ScanRange> unread;
-  private final AtomicInteger unfinishedRanges;
+  private final Stopwatch age = Stopwatch.createStarted();
   private final AtomicInteger runningThreads = new AtomicInteger();
-  private final AtomicLong keysSeen = new AtomicLong();
+  private StateSection uncut;
+  private int slicesBeingRead;
+  private long keysSeen;
 
   /** Fills the hot cache with the small keys and their values. */
   public KeySurvey(RecordReader stored, HotCache hot) {
@@ -79,7 +88,7 @@ public final class KeySurvey implements AutoCloseable {
   private KeySurvey(
       RecordReader stored,
       Family family,
-      int mostThreads,
+      int threadCount,
       long mostKeys,
       Runnable onStart,
       Taker taker,
@@ -91,12 +100,8 @@ public final class KeySurvey implements AutoCloseable {
     this.onEnd = onEnd;
     byte[] from = {family.code()};
     column = Column.ofKey(from);
-    unread =
-        new ConcurrentLinkedQueue<>(
-            stored.cutAtFiles(
-                column, ScanRange.forward(from, new byte[] {(byte) (family.code() + 1)})));
-    unfinishedRanges = new AtomicInteger(unread.size());
-    threadCount = Math.min(mostThreads, unread.size());
+    uncut = new StateSection(from, new byte[] {(byte) (family.code() + 1)}, 0, 0);
+    this.threadCount = threadCount;
     threads = EngineThreads.named("survey-", threadCount);
   }
 
@@ -122,26 +127,44 @@ public final class KeySurvey implements AutoCloseable {
 
   /** Reads the next slice, and says whether more are waiting. */
   boolean step() {
-    ScanRange range = unread.poll();
+    ScanRange range = beginSlice();
     if (range == null) {
       return false;
     }
     var slice = new Slice();
     stored.scan(column, range, false, slice);
     slice.handOver();
-    keysSeen.addAndGet(slice.seen);
-    if (slice.firstUnread != null) {
-      unread.add(ScanRange.forward(slice.firstUnread, range.to()));
-    } else if (unfinishedRanges.decrementAndGet() == 0) {
-      onEnd.run();
+    return !slice.isCutShort && endSlice(slice.seen);
+  }
+
+  private synchronized @Nullable ScanRange beginSlice() {
+    StateSection rest = uncut;
+    if (rest.range().isEmpty()) {
+      return null;
     }
-    return !unread.isEmpty();
+    byte[] cut =
+        SplitKeys.find(rest, SLICE_BYTES, part -> stored.tableBytes(column, List.of(part.range())));
+    uncut = rest.startingAt(cut);
+    slicesBeingRead++;
+    return rest.endingBefore(cut).range();
+  }
+
+  /** A slice that has failed or was interrupted never ends, so neither does the survey. */
+  private synchronized boolean endSlice(long keys) {
+    keysSeen += keys;
+    if (--slicesBeingRead == 0 && uncut.range().isEmpty()) {
+      onEnd.run();
+      if (keysSeen >= LEAST_LOGGED_KEYS) {
+        LOG.info("Read {} keys of {} into memory, in {}", keysSeen, column, age);
+      }
+    }
+    return !uncut.range().isEmpty() && keysSeen <= mostKeys;
   }
 
   private void run() {
     try {
       onStart.run();
-      while (keysSeen.get() <= mostKeys && !Thread.currentThread().isInterrupted() && step()) {
+      while (step()) {
         // The step has done the work.
       }
     } catch (EngineException _) {
@@ -156,22 +179,19 @@ public final class KeySurvey implements AutoCloseable {
     private final byte[][] keys = new byte[HotCache.MOST_PUTS][];
     private final byte[][] values = new byte[HotCache.MOST_PUTS][];
     private int count;
-    private int seen;
-    private byte @Nullable [] firstUnread;
+    private long seen;
+    private boolean isCutShort;
 
     @Override
     public boolean visit(byte[] key, byte[] value) {
-      if (seen == SLICE_KEYS) {
-        firstUnread = key;
-        return false;
-      }
       seen++;
       keys[count] = key;
       values[count] = value;
       if (++count == keys.length || value.length > Buckets.BYTES) {
         handOver();
       }
-      return true;
+      isCutShort = Thread.currentThread().isInterrupted();
+      return !isCutShort;
     }
 
     void handOver() {

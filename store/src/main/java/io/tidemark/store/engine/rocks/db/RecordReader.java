@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.PerfContext;
 import org.rocksdb.Range;
@@ -86,22 +85,6 @@ public final class RecordReader implements RecordSource {
   /** Counts a key once for each file that has it. */
   public long estimatedKeys(Column column) {
     return new ColumnFiles(database, column).property("estimate-num-keys");
-  }
-
-  /** Cuts a forward range wherever one of today's table files begins inside it. */
-  public List<ScanRange> cutAtFiles(Column column, ScanRange range) {
-    var cuts = new TreeSet<byte[]>(Arrays::compareUnsigned);
-    new ColumnFiles(database, column)
-        .levels()
-        .forEach(level -> level.forEach(file -> cuts.add(file.smallestKey())));
-    List<ScanRange> pieces = new ArrayList<>();
-    byte[] from = range.from();
-    for (byte[] cut : cuts.subSet(from, false, range.to(), false)) {
-      pieces.add(ScanRange.forward(from, cut));
-      from = cut;
-    }
-    pieces.add(ScanRange.forward(from, range.to()));
-    return pieces;
   }
 
   /** The counters are this thread's own, and are what tells of the deletes that RocksDB skips. */

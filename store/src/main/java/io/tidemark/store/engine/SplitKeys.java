@@ -1,6 +1,5 @@
-package io.tidemark.store.history;
+package io.tidemark.store.engine;
 
-import io.tidemark.store.engine.StateSection;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
