@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
 /** Walks a segment's records in order. The only parser of them, for recovery and readers alike. */
 final class SegmentCursor implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Each read waits its turn at the disk, so a walk that goes on reads ever more at once. */
+  private static final int MOST_BUFFER_BYTES = 1 << 20;
+
   private static final int BLOCK_BYTES = 4096;
 
   private final Segment segment;
   private final Disk.File file;
-  private final ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).limit(0);
   private final NavigableSet<Long> unreadableBlocks = new TreeSet<>();
+  private ByteBuffer buffer = ByteBuffer.allocate(BUFFER_BYTES).limit(0);
   private int bufferOffset;
 
   private long seqno;
@@ -39,7 +43,7 @@ final class SegmentCursor implements AutoCloseable {
   /** The header of the next record, or null if there is no intact one. */
   @Nullable RecordHeader header() {
     if (offset - bufferOffset > buffer.limit() - RecordHeader.BYTES) {
-      fill(offset);
+      fill(offset, Math.clamp(2L * buffer.limit(), BUFFER_BYTES, MOST_BUFFER_BYTES));
     }
     RecordHeader header = RecordHeader.decode(segment.salt, buffer, offset - bufferOffset);
     return header != null && header.firstSeqno() == seqno + 1 ? header : null;
@@ -105,7 +109,7 @@ final class SegmentCursor implements AutoCloseable {
 
   /** Null unless the disk refused some of the record at the cursor, which so is no torn write. */
   @Nullable FailedRead failedReadHere() {
-    fill(offset);
+    fill(offset, BUFFER_BYTES);
     RecordHeader header = header();
     long end = (long) offset + RecordHeader.BYTES + (header == null ? 0 : header.payloadBytes());
     Long block = unreadableBlocks.ceiling((long) offset / BLOCK_BYTES);
@@ -119,7 +123,7 @@ final class SegmentCursor implements AutoCloseable {
   /** Looks for an intact header at every byte of the rest of the file. */
   private @Nullable Found search(Predicate<RecordHeader> wanted) {
     for (int from = offset; ; from += BUFFER_BYTES - RecordHeader.BYTES) {
-      fill(from);
+      fill(from, BUFFER_BYTES);
       for (int i = 0; i <= buffer.limit() - RecordHeader.BYTES; i++) {
         RecordHeader header = RecordHeader.decode(segment.salt, buffer, i);
         if (header != null && wanted.test(header)) {
@@ -137,8 +141,9 @@ final class SegmentCursor implements AutoCloseable {
         .formatted(segment.fileName(), offset, seqno);
   }
 
-  private void fill(int from) {
-    read(from, buffer.clear());
+  private void fill(int from, int bytes) {
+    buffer = bytes > buffer.capacity() ? ByteBuffer.allocate(bytes) : buffer;
+    read(from, buffer.clear().limit(bytes));
     buffer.flip();
     bufferOffset = from;
   }

@@ -41,12 +41,20 @@ public final class DiskReads {
     this.host = host;
   }
 
-  /** Starts a read, unless one for the same member is under way, or has only just failed. */
+  /**
+   * Starts a read of one message, unless one for the same member is under way, or has only just
+   * failed.
+   */
   void start(String member, long afterSeqno, long now) {
+    start(member, afterSeqno, maxBytes, now);
+  }
+
+  /** The same, of so many bytes. */
+  void start(String member, long afterSeqno, int bytes, long now) {
     if (now - startedAt.getOrDefault(member, Timing.NEVER) > timing.patience()
         && running.add(member)) {
       startedAt.put(member, now);
-      host.readLog(new LogRead(member, afterSeqno, maxBytes));
+      host.readLog(new LogRead(member, afterSeqno, bytes));
     }
   }
 

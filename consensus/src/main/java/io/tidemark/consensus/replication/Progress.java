@@ -28,6 +28,7 @@ public final class Progress {
   private final ReplicatedLog log;
   private final Inflights inflights;
   private final CatchUpLimit catchUp;
+  private final UnsentEntries unsent;
   private final FallbackRoute fallback;
   private final LossyLink link;
   private final Timing timing;
@@ -58,6 +59,7 @@ public final class Progress {
     watermarkLag = new LagTimer(timing.heartbeat());
     inflights = new Inflights(contact.name(), log.last().seqno(), settings, now);
     catchUp = new CatchUpLimit(settings, timing);
+    unsent = new UnsentEntries(settings.messageBytes());
     fallback = new FallbackRoute(timing);
     link = new LossyLink(timing);
     drift = new Drift(timing);
@@ -166,6 +168,10 @@ public final class Progress {
 
   LossyLink link() {
     return link;
+  }
+
+  UnsentEntries unsent() {
+    return unsent;
   }
 
   CatchUpLimit catchUp() {

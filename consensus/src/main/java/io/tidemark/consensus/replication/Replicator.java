@@ -116,15 +116,29 @@ public final class Replicator {
         if (inflights.sent() >= newestSent && majorityIsBusy()) {
           break;
         }
-        if (!log.inMemoryAfter(inflights.sent())) {
-          readFromDisk(follower, inflights.sent(), now);
+        if (log.inMemoryAfter(inflights.sent())) {
+          sendToAllAt(group, inflights.sent(), now);
+        } else if (!sendFromDisk(follower, now)) {
           break;
         }
-        sendToAllAt(group, inflights.sent(), now);
         newest |= inflights.sent() == log.last().seqno();
       }
     }
     return newest;
+  }
+
+  /** Sends one message if its entries have been read, and says whether they had. */
+  private boolean sendFromDisk(Progress follower, long now) {
+    UnsentEntries unsent = follower.unsent();
+    List<LogEntry> entries = unsent.takeAfter(follower.inflights().sent());
+    if (!entries.isEmpty()) {
+      sendNew(List.of(follower), paths.to(List.of(follower), entries, now), entries, now);
+    }
+    long end = unsent.endAfter(follower.inflights().sent());
+    if (unsent.wantsMore() && end >= log.base() && !log.inMemoryAfter(end)) {
+      reads.start(follower.name(), end, unsent.readBytes(), now);
+    }
+    return !entries.isEmpty();
   }
 
   /**
@@ -204,8 +218,8 @@ public final class Replicator {
   public void onRead(Progress follower, List<LogEntry> entries, long now) {
     Inflights inflights = follower.inflights();
     long after = entries.getFirst().firstSeqno() - 1;
-    if (after == inflights.sent() && inflights.hasRoom()) {
-      sendNew(List.of(follower), paths.to(List.of(follower), entries, now), entries, now);
+    if (after == follower.unsent().endAfter(inflights.sent())) {
+      follower.unsent().add(entries);
     } else if (after < inflights.sent() && after >= inflights.received()) {
       List<LogEntry> again = through(inflights.sent(), entries);
       // Unless later entries have overtaken these, the first copy may only be queued.
@@ -225,6 +239,7 @@ public final class Replicator {
   public void onAck(Progress follower, Ack ack, long now) {
     Inflights inflights = follower.inflights();
     inflights.onAck(ack, now);
+    follower.unsent().keepAfter(inflights.sent());
     paths.judgeLosses(follower, log.committed().seqno(), now);
     if (inflights.isStuck(timing.patience(), paths.isQueued(follower, now))) {
       // Those that wait for the same entry start over with it, and so share the new copies.

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
 final class BlockFile implements Disk.File {
   static final int BLOCK_BYTES = 4096;
 
-  private static final int READ_BYTES = 256 << 10;
+  private static final int READ_BYTES = 512 << 10;
 
   /**
    * Each request waits its turn on a busy disk, so this over that wait is the most that a log can

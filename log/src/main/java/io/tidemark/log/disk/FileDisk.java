@@ -29,6 +29,9 @@ public final class FileDisk implements Disk {
 
   private final Path folder;
 
+  /** Zero until it is known. Finding it reads the list of all mounts. */
+  private volatile long blockBytes;
+
   /** Creates the folder, durably, if it is missing. */
   public FileDisk(Path folder) {
     this.folder = folder.toAbsolutePath();
@@ -98,7 +101,10 @@ public final class FileDisk implements Disk {
   public File openUncached(String name) {
     Path path = folder.resolve(name);
     try {
-      if (BlockFile.BLOCK_BYTES % Files.getFileStore(folder).getBlockSize() == 0) {
+      if (blockBytes == 0) {
+        blockBytes = Files.getFileStore(folder).getBlockSize();
+      }
+      if (BlockFile.BLOCK_BYTES % blockBytes == 0) {
         return new BlockFile(new OpenFile(path, FileChannel.open(path, READ, WRITE, DIRECT)));
       }
     } catch (IOException | UnsupportedOperationException e) {

@@ -413,11 +413,20 @@ class ReplicationTest {
     assertThat(catchUp("central-1")).isLessThan(ofSeconds(1));
   }
 
-  /** How long a follower takes over three seconds' ration of entries, while commits go on. */
+  @Test
+  void aFollowerGetsItsWholeRationFromALeaderWhoseReadsTakeLong() {
+    assertThat(catchUp("west-1", 1 << 12)).isBetween(ofSeconds(2), ofSeconds(4));
+  }
+
+  /** The whole backlog is in the leader's memory. */
   private static Duration catchUp(String name) {
-    // The backlog stays in the leader's memory, as its simulated disk is slower than the ration.
-    var s =
-        new Scenario(Profile.reference(3).withLog(new LogOptions(1 << 20, 1 << 26, 1 << 30)), 1);
+    return catchUp(name, 1 << 26);
+  }
+
+  /** How long a follower takes over three seconds' ration of entries, while commits go on. */
+  private static Duration catchUp(String name, int memoryBytes) {
+    var log = new LogOptions(1 << 20, memoryBytes, 1 << 30);
+    var s = new Scenario(Profile.reference(3).withLog(log), 1);
     var moved = s.leader().running().service().transferLeadership("east-1");
     // A slow sync would pause the commits, which lifts the ration.
     s.cluster.machines().forEach(Machine::fitQuickDisk);

@@ -1,23 +1,23 @@
 package io.tidemark.store.engine.rocks.cache;
 
+import com.google.common.base.Stopwatch;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.ScanRange;
+import io.tidemark.store.engine.SplitKeys;
+import io.tidemark.store.engine.StateSection;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import java.util.Arrays;
 import java.util.List;
-import com.google.common.base.Stopwatch;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tidemark.store.engine.SplitKeys;
-import io.tidemark.store.engine.StateSection;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Shows a new cache or filter the stored rows of one family, a slice at a time and in any order.
