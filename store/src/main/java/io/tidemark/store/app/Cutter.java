@@ -3,8 +3,8 @@ package io.tidemark.store.app;
 import io.tidemark.api.Bytes;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Space;
-import io.tidemark.store.engine.SplitKeys;
 import io.tidemark.store.engine.StateSection;
+import io.tidemark.store.engine.split.SplitKeys;
 import java.util.ArrayList;
 import java.util.List;
 

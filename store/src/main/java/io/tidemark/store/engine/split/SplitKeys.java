@@ -1,5 +1,6 @@
-package io.tidemark.store.engine;
+package io.tidemark.store.engine.split;
 
+import io.tidemark.store.engine.StateSection;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.function.ToLongFunction;
