@@ -169,7 +169,7 @@ final class Link {
     int plainBytes = MOST_PLAIN_PACKETS * first.packetBytes();
     byte[] frame =
         redundancy.frameOf(
-            topic, message, far ? Math.min(plainBytes, MOST_PLAIN_FAR_BYTES) : plainBytes);
+            topic, message, far ? Math.min(plainBytes, MOST_PLAIN_FAR_BYTES) : plainBytes, far);
     first.send(frame);
     Connection second =
         far && redundancy.isTwiceWanted() ? pick(Lane.FORWARD, frame.length, first) : null;

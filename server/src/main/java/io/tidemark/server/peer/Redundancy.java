@@ -21,7 +21,7 @@ final class Redundancy {
   private long process;
 
   /** Numbers a message, and compresses it if it is longer than {@code mostPlainBytes}. */
-  byte[] frameOf(Topic topic, MessageLite message, int mostPlainBytes) {
+  byte[] frameOf(Topic topic, MessageLite message, int mostPlainBytes, boolean isFar) {
     int bytes = message.getSerializedSize();
     if (bytes <= mostPlainBytes) {
       ByteBuffer frame =
@@ -32,7 +32,8 @@ final class Redundancy {
         Compression.packMessage(
             bytes,
             plain -> PeerFrames.fill(ByteBuffer.wrap(plain), message),
-            PeerFrames.HEADER_BYTES + HEADER_BYTES);
+            PeerFrames.HEADER_BYTES + HEADER_BYTES,
+            isFar);
     return PeerFrames.bytesOf(number(PeerFrames.begin(topic, frame)));
   }
 
