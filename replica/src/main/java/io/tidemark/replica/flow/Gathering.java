@@ -2,16 +2,18 @@ package io.tidemark.replica.flow;
 
 /**
  * For how long the writes of a stream may wait for each other, so that they share wake-ups and
- * messages. With cores to spare, that is until a few have come. The busier the cores are, the
- * longer it is, up to a part of what a commit takes. A longer wait makes the node less busy, and is
- * not counted in the commit's time, so it never feeds itself (journal/stretched-beats.md).
+ * messages. With cores to spare, that is until a few have come, and a dense stream waits for
+ * nothing. The busier the cores are, the longer it is, up to a part of what a commit takes. A
+ * longer wait makes the node less busy, and is not counted in the commit's time, so it never feeds
+ * itself (journal/stretched-beats.md).
  *
  * @param leastNanos the wait of the densest stream
  * @param mostNanos that of the thinnest; zero if commits are too quick for any
  * @param stretchNanos what a node that is short of cores adds to each
+ * @param sparePercent by how much the cores could get busier before the node is short of them
  */
-public record Gathering(long leastNanos, long mostNanos, long stretchNanos) {
-  public static final Gathering NONE = new Gathering(0, 0, 0);
+public record Gathering(long leastNanos, long mostNanos, long stretchNanos, int sparePercent) {
+  public static final Gathering NONE = new Gathering(0, 0, 0, 0);
 
   /** Fewer writes in the longest wait are no stream. */
   private static final int FEWEST_WRITES = 2;
@@ -32,6 +34,10 @@ public record Gathering(long leastNanos, long mostNanos, long stretchNanos) {
 
   private static final long LONGEST_STRETCH_NANOS = 8_000_000;
 
+  // From 18,000 writes a second, and then down to 14,000.
+  private static final long DENSE_GAP_NANOS = 55_000;
+  private static final long STILL_DENSE_GAP_NANOS = 70_000;
+
   private static final int ROOMY_PERCENT = 60;
   private static final int BUSY_PERCENT = 75;
   private static final int FULL_PERCENT = 95;
@@ -51,7 +57,22 @@ public record Gathering(long leastNanos, long mostNanos, long stretchNanos) {
     long shortest = Math.clamp(spacingNanos / 2, SHORTEST_WAIT_NANOS, most);
     long least = shortest + partOf(most - shortest, loadPercent, ROOMY_PERCENT, BUSY_PERCENT);
     long stretch = Math.min(commitNanos / STRETCHES_PER_COMMIT, LONGEST_STRETCH_NANOS);
-    return new Gathering(least, most, partOf(stretch, loadPercent, BUSY_PERCENT, FULL_PERCENT));
+    return new Gathering(
+        least,
+        most,
+        partOf(stretch, loadPercent, BUSY_PERCENT, FULL_PERCENT),
+        Math.max(0, BUSY_PERCENT - loadPercent));
+  }
+
+  /**
+   * Whether so many writes in so long are better served at once, by all event loops. Gathered, they
+   * would keep one thread over half busy, and queue behind each other and behind its every stall.
+   * Serving them at once takes more of the cores, so it needs more room to begin than to go on.
+   */
+  public boolean servesAtOnce(long writes, long elapsedNanos, boolean didSo) {
+    return didSo
+        ? sparePercent > 0 && writes * STILL_DENSE_GAP_NANOS >= elapsedNanos
+        : sparePercent >= BUSY_PERCENT - ROOMY_PERCENT && writes * DENSE_GAP_NANOS >= elapsedNanos;
   }
 
   /** The wait, without the stretch, if so many writes come in so long. Zero if they are too few. */

@@ -27,14 +27,14 @@ class GatheringTest {
 
   @Test
   void aBusyNodeGivesEveryStreamTheWholeWait() {
-    assertThat(Gathering.of(20 * MS, 0, 75)).isEqualTo(new Gathering(MS, MS, 0));
+    assertThat(Gathering.of(20 * MS, 0, 75)).isEqualTo(new Gathering(MS, MS, 0, 0));
   }
 
   @Test
   void theStretchGrowsWithTheLoadToAThirdOfACommit() {
     assertThat(Gathering.of(21 * MS, 0, 85).stretchNanos()).isEqualTo(7 * MS / 2);
     assertThat(Gathering.of(21 * MS, 0, 100).stretchNanos()).isEqualTo(7 * MS);
-    assertThat(Gathering.of(200 * MS, 0, 100)).isEqualTo(new Gathering(MS, MS, 8 * MS));
+    assertThat(Gathering.of(200 * MS, 0, 100)).isEqualTo(new Gathering(MS, MS, 8 * MS, 0));
   }
 
   @Test

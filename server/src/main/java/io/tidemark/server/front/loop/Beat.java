@@ -10,9 +10,10 @@ import java.util.function.Supplier;
  * (journal/front-beat.md).
  *
  * <p>There is a beat only while several writes arrive in each period, and they are most of the
- * requests. A lone client, or traffic that mostly reads, so waits for nothing. One thread runs all
- * loops while it has time left to rest. Otherwise each has its own thread, and keeps the beat only
- * if that is stretched. Belongs to the first loop's thread.
+ * requests. A lone client, or traffic that mostly reads, so waits for nothing. Nor does a dense
+ * stream on a node with cores to spare. One thread runs all loops while it has time left to rest.
+ * Otherwise each has its own thread, and keeps the beat only if that is stretched. Belongs to the
+ * first loop's thread.
  */
 public final class Beat {
   /** The traffic is judged this often. */
@@ -31,6 +32,7 @@ public final class Beat {
   private final LongSupplier requests;
   private final Supplier<Gathering> allowed;
   private Tempo tempo = Tempo.NONE;
+  private boolean servesAtOnce;
   private long reviewedNanos;
   private long retryNanos;
   private long restedNanos;
@@ -73,7 +75,9 @@ public final class Beat {
       retryNanos = nowNanos + RETRY_NANOS;
     }
     Gathering wait = allowed.get();
-    long usualNanos = 2 * newWrites >= newRequests ? wait.nanosFor(newWrites, elapsedNanos) : 0;
+    servesAtOnce = wait.servesAtOnce(newWrites, elapsedNanos, servesAtOnce);
+    long usualNanos =
+        2 * newWrites >= newRequests && !servesAtOnce ? wait.nanosFor(newWrites, elapsedNanos) : 0;
     long stretchNanos = wait.stretchNanos();
     boolean isShared = nowNanos - retryNanos >= 0;
     // Reads wait for the sockets to be read, and not for the beat.

@@ -12,7 +12,7 @@ class BeatTest {
   private long nowNanos;
   private long writes;
   private long requests;
-  private Gathering allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 0);
+  private Gathering allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 0, 0);
   private final Beat beat = new Beat(() -> writes, () -> requests, () -> allowed, nowNanos);
 
   @Test
@@ -45,9 +45,23 @@ class BeatTest {
 
   @Test
   void aShortBeatNeedsNoSecondLookForReads() {
-    allowed = new Gathering(PERIOD_NANOS / 4, PERIOD_NANOS, 0);
+    allowed = new Gathering(PERIOD_NANOS / 4, PERIOD_NANOS, 0, 0);
     assertThat(pass(1000, 100, 50)).isEqualTo(400_000);
     assertThat(tempo().pollNanos()).isEqualTo(400_000);
+  }
+
+  @Test
+  void aDenseStreamHasNoBeatWhileTheNodeHasCoresToSpare() {
+    assertThat(passAtLoad(600, 50)).isPositive();
+    assertThat(passAtLoad(1250, 65)).isPositive();
+    assertThat(passAtLoad(1250, 55)).isZero();
+    // Neither the load that this adds nor a lull brings the beat back.
+    assertThat(passAtLoad(1250, 70)).isZero();
+    assertThat(passAtLoad(800, 55)).isZero();
+
+    assertThat(passAtLoad(1250, 75)).isPositive();
+    assertThat(passAtLoad(1250, 55)).isZero();
+    assertThat(passAtLoad(600, 55)).isPositive();
   }
 
   @Test
@@ -61,7 +75,7 @@ class BeatTest {
 
   @Test
   void onANodeThatIsShortOfCoresEachLoopThenKeepsABeatOfItsOwn() {
-    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 4_000_000);
+    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 4_000_000, 0);
     var _ = pass(5000, 0, 0);
     assertThat(tempo().isShared()).isTrue();
 
@@ -71,19 +85,24 @@ class BeatTest {
 
   @Test
   void aStretchHoldsWritesReadsAndRepliesUntilTheProposerTakesItBack() {
-    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 4_000_000);
+    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 4_000_000, 0);
     var _ = pass(5000, 500, 50);
     assertThat(tempo()).isEqualTo(new Tempo(5_000_000, 4_500_000, 4_000_000, true));
 
-    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 0);
+    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 0, 0);
     var _ = pass(5000, 500, 50);
     assertThat(tempo()).isEqualTo(new Tempo(PERIOD_NANOS, PERIOD_NANOS / 2, 0, true));
   }
 
   @Test
   void aTrickleOfWritesGetsNoBeatHoweverBusyTheCoresAre() {
-    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 5_000_000);
+    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 5_000_000, 0);
     assertThat(pass(50, 0, 0)).isZero();
+  }
+
+  private long passAtLoad(int newWrites, int loadPercent) {
+    allowed = Gathering.of(20 * PERIOD_NANOS, 0, loadPercent);
+    return pass(newWrites, 0, 50);
   }
 
   private Tempo tempo() {
