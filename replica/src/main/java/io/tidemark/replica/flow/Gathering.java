@@ -40,7 +40,9 @@ public record Gathering(long leastNanos, long mostNanos, long stretchNanos, int 
 
   private static final int ROOMY_PERCENT = 60;
   private static final int BUSY_PERCENT = 75;
-  private static final int FULL_PERCENT = 95;
+
+  /** A node's work comes in bursts, so at its capacity it is no busier than this on average. */
+  private static final int FULL_PERCENT = 85;
 
   /**
    * Applies the rule.

@@ -32,8 +32,8 @@ class GatheringTest {
 
   @Test
   void theStretchGrowsWithTheLoadToAThirdOfACommit() {
-    assertThat(Gathering.of(21 * MS, 0, 85).stretchNanos()).isEqualTo(7 * MS / 2);
-    assertThat(Gathering.of(21 * MS, 0, 100).stretchNanos()).isEqualTo(7 * MS);
+    assertThat(Gathering.of(21 * MS, 0, 80).stretchNanos()).isEqualTo(7 * MS / 2);
+    assertThat(Gathering.of(21 * MS, 0, 85).stretchNanos()).isEqualTo(7 * MS);
     assertThat(Gathering.of(200 * MS, 0, 100)).isEqualTo(new Gathering(MS, MS, 8 * MS, 0));
   }
 
