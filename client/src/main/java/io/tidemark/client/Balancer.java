@@ -39,6 +39,9 @@ final class Balancer implements AnswerTimes.Choice {
   /** After an election, nodes get this long to work off what they held through it. */
   private static final long CATCH_UP_NANOS = SECONDS.toNanos(3);
 
+  /** A node that has been passed over for longer than this may have restarted. */
+  private static final long SETTLED_NANOS = SECONDS.toNanos(2);
+
   /** A client counts as having a backlog until its writes have found room for this long. */
   private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(200);
 
@@ -78,9 +81,13 @@ final class Balancer implements AnswerTimes.Choice {
   /** Whether all near nodes have a backlog, so that writes go where the fewest are waiting. */
   private boolean spreads;
 
-  /** The term in which the home was left for a quicker node that is not among the nearest. */
+  /** The term in which the home was found or kept at a node that is not among the nearest. */
   private long awayInTerm = -1;
 
+  /** The term of the last choice, and when one last had to find another home. */
+  private long chosenInTerm;
+
+  private long drawnAtNanos;
   private long creditLackedAtNanos = -BACKLOG_NANOS;
   private long spareWantedAtNanos = -BACKLOG_NANOS;
 
@@ -133,7 +140,15 @@ final class Balancer implements AnswerTimes.Choice {
     dropLaggards();
     addLeaderToLoneFollower();
     dropLaggards(); // The lone follower may itself lag behind the leader.
-    if (awayInTerm == nodes.term() && home != null && isFit(home) && !best.contains(home)) {
+    // Better placed nodes that return after long are cold, so only looks lead back to them.
+    boolean isSettled =
+        !starting && chosenInTerm == nodes.term() && alarm.now() - drawnAtNanos > SETTLED_NANOS;
+    chosenInTerm = nodes.term();
+    if ((isSettled || awayInTerm == nodes.term())
+        && home != null
+        && isFit(home)
+        && !best.contains(home)) {
+      awayInTerm = nodes.term();
       joining = false;
       collectPeersOf(home);
     } else {
@@ -150,6 +165,7 @@ final class Balancer implements AnswerTimes.Choice {
       lateHome = null;
     }
     if (home == null || joining || !best.contains(home)) {
+      drawnAtNanos = alarm.now();
       int drawn = random.nextInt(best.size());
       // A node that has only led so far has not compiled the code that serves clients.
       boolean isCold = isCatchingUp() && best.get(drawn).name().equals(nodes.formerLeader());

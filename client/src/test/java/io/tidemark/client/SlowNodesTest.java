@@ -215,6 +215,21 @@ class SlowNodesTest {
   }
 
   @Test
+  void theFirstNodeOfARegionThatReturnsGetsItsClientsBackAFewAtATime() {
+    List.of(leader, one, other).forEach(node -> node.announce(2, ""));
+    far.forEach(node -> node.announce(2, "n4"));
+    write(5000);
+
+    one.announce(2, "n4");
+    write(500);
+    assertThat(one.requests).hasSizeBetween(1, 250);
+
+    write(15_000);
+    write(500);
+    assertThat(one.requests).hasSizeGreaterThan(900);
+  }
+
+  @Test
   void aNodeThatComesBackColdGetsOnlyAFewClientsWhileItIsSlow() {
     one.reportLag(500);
     write(2000);
