@@ -65,6 +65,9 @@ final class Link implements Environment.Listener {
     /** The session has ended or gone silent, and its node may have led. */
     default void lostTouch() {}
 
+    /** The node has answered no ping. */
+    default void fellSilent(Link link) {}
+
     /** The link's state, distance, lateness or leader has changed, and with it its worth. */
     void changed();
 
@@ -243,7 +246,8 @@ final class Link implements Environment.Listener {
   }
 
   boolean owesAnswer() {
-    return exchange != null && (awaited || !exchange.outstanding.isEmpty());
+    return exchange != null
+        && (awaited || pingedAtNanos != Alarm.NEVER || !exchange.outstanding.isEmpty());
   }
 
   /** Another node has answered in time, so this one has no excuse for being late. */
@@ -385,11 +389,10 @@ final class Link implements Environment.Listener {
   }
 
   private void watchForSilence() {
-    long overdueNanos = Math.max(nextPingNanos, quietSinceNanos + lateness.timeoutNanos());
-    if (!alarm.isDue(overdueNanos)) {
-      return;
-    }
     if (pingedAtNanos == Alarm.NEVER) {
+      if (!alarm.isDue(Math.max(nextPingNanos, quietSinceNanos + lateness.timeoutNanos()))) {
+        return;
+      }
       pingedAtNanos = alarm.now();
       ping();
     }
@@ -397,7 +400,18 @@ final class Link implements Environment.Listener {
       state = State.SILENT;
       owner.changed();
       owner.lostTouch();
+      owner.fellSilent(this);
       keepConnected();
+    }
+  }
+
+  /** Has the node show that it lives, without waiting for an answer to be overdue. */
+  void suspect() {
+    if (state == State.OPEN && pingedAtNanos == Alarm.NEVER) {
+      quietSinceNanos = alarm.now();
+      pingedAtNanos = alarm.now();
+      ping();
+      watchForSilence();
     }
   }
 
@@ -575,6 +589,7 @@ final class Link implements Environment.Listener {
     Exchange ended = exchange;
     state = State.DOWN;
     exchange = null;
+    pingedAtNanos = Alarm.NEVER;
     outdoneAtNanos = Alarm.NEVER;
     overdue = false;
     owner.changed();

@@ -220,6 +220,17 @@ final class Scheduler implements Link.Owner {
     }
   }
 
+  /** A region may be lost as a whole, and trying its nodes in turn would outlast the election. */
+  @Override
+  public void fellSilent(Link silent) {
+    for (Link link : nodes.links()) {
+      if (link.isUsable() && link.region().equals(silent.region())) {
+        link.suspect();
+        use(link);
+      }
+    }
+  }
+
   @Override
   public void punctual() {
     if (balancer.isCatchingUp()) {

@@ -215,6 +215,23 @@ class SlowNodesTest {
   }
 
   @Test
+  void aRegionThatFallsSilentIsLeftAsAWholeAndNotNodeByNode() {
+    all.forEach(node -> node.commitNanos += MILLISECONDS.toNanos(80));
+    write(3000);
+    cluster.run(200);
+    far.forEach(node -> node.requests.clear());
+
+    List.of(leader, one, other).forEach(Node::freeze);
+    long frozenAt = cluster.nowMillis();
+    clients.forEach(client -> client.writeAsync(ClientFixture.put()).isDone());
+    while (farRequests() < clients.size() && cluster.nowMillis() < frozenAt + 2000) {
+      cluster.run(1);
+    }
+
+    assertThat(cluster.nowMillis() - frozenAt).isLessThan(400);
+  }
+
+  @Test
   void theFirstNodeOfARegionThatReturnsGetsItsClientsBackAFewAtATime() {
     List.of(leader, one, other).forEach(node -> node.announce(2, ""));
     far.forEach(node -> node.announce(2, "n4"));
