@@ -1,14 +1,17 @@
 package io.tidemark.store.engine.rocks.cache;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Refusals;
-import io.tidemark.store.engine.rocks.buffer.StoredValue;
 import io.tidemark.store.engine.rocks.db.Platform;
 import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,31 +47,51 @@ public final class LargeValueCache implements AutoCloseable {
 
   /** The key's value in a view, {@link HotCache#ABSENT}, or null if the cache cannot tell. */
   public @Nullable Versioned get(byte[] key, long hash, long viewSeqno) {
-    Versioned found = get(key, hash, viewSeqno, Integer.MAX_VALUE);
-    ValuePlace place = ValuePlace.of(found);
-    return found == null || place == null ? found : place.valueIn(found);
+    Versioned found = get(key, hash, true, LargeValueCache::valueIn);
+    if (found != null && found.seqno() == HotCache.ABSENT.seqno()) {
+      return viewSeqno >= seqno ? found : null;
+    }
+    return found != null && found.seqno() <= viewSeqno ? found : null;
   }
 
   /** Where that value lay when the cache took it, if in a file of values. */
   public @Nullable ValuePlace placeOf(byte[] key, long hash, long viewSeqno) {
-    return ValuePlace.of(get(key, hash, viewSeqno, ValuePlace.MOST_BYTES));
+    ValuePlace place =
+        get(
+            key,
+            hash,
+            false,
+            entry -> entry.byteSize() == 0 ? null : ValuePlace.ofStored(startOf(entry)));
+    return place != null && place.seqno() <= viewSeqno ? place : null;
   }
 
-  private @Nullable Versioned get(byte[] key, long hash, long viewSeqno, int mostBytes) {
-    byte[] entry;
+  private <T> @Nullable T get(
+      byte[] key, long hash, boolean isUse, Function<MemorySegment, @Nullable T> reader) {
     try {
-      entry = ringOf(hash).get(key, hash, mostBytes);
+      return ringOf(hash).get(key, hash, isUse, reader);
     } catch (IllegalStateException arenaClosed) {
       throw Refusals.closed();
     }
-    if (entry == null) {
-      return null;
+  }
+
+  /** Copies the user's bytes only once. */
+  private static Versioned valueIn(MemorySegment entry) {
+    if (entry.byteSize() == 0) {
+      return HotCache.ABSENT;
     }
-    if (entry.length == key.length) {
-      return viewSeqno >= seqno ? HotCache.ABSENT : null;
+    byte[] start = startOf(entry);
+    ValuePlace place = ValuePlace.ofStored(start);
+    if (place != null) {
+      byte[] value = entry.asSlice(entry.byteSize() - place.valueBytes()).toArray(JAVA_BYTE);
+      return new Versioned(place.term(), place.seqno(), value);
     }
-    Versioned found = StoredValue.decode(entry, key.length, entry.length - key.length);
-    return found.seqno() <= viewSeqno ? found : null;
+    var in = new ByteReader(start);
+    return new Versioned(
+        in.getNumber(), in.getNumber(), entry.asSlice(in.position()).toArray(JAVA_BYTE));
+  }
+
+  private static byte[] startOf(MemorySegment entry) {
+    return entry.asSlice(0, Math.min(entry.byteSize(), ValuePlace.MOST_BYTES)).toArray(JAVA_BYTE);
   }
 
   /**

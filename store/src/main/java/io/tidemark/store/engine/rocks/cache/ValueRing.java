@@ -5,7 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,22 +55,30 @@ final class ValueRing {
     return head == firstHead() ? 0 : index.byteSize() + Math.min(capacity, head - firstHead());
   }
 
-  /** The key and then its value, or null. A value that is cut short does not count as used. */
-  synchronized byte @Nullable [] get(byte[] key, long hash, int mostValueBytes) {
+  /**
+   * Shows a reader a key's value, and returns what that makes of it; or null if there is none.
+   *
+   * @param isUse whether the entry should then stay longer
+   */
+  synchronized <T> @Nullable T get(
+      byte[] key, long hash, boolean isUse, Function<MemorySegment, @Nullable T> reader) {
     long position = positionFor(slotFor(hash), hash);
     if (head - position > capacity || ring.get(JAVA_INT, position % capacity) != key.length) {
       return null;
     }
-    int contentBytes = contentBytes(position);
-    byte[] entry = new byte[key.length + Math.min(contentBytes - key.length, mostValueBytes)];
-    MemorySegment.copy(ring, JAVA_BYTE, position % capacity + HEADER_BYTES, entry, 0, entry.length);
-    if (!Arrays.equals(entry, 0, key.length, key, 0, key.length)) {
+    long keyAt = position % capacity + HEADER_BYTES;
+    long valueAt = keyAt + key.length;
+    if (MemorySegment.mismatch(ring, keyAt, valueAt, MemorySegment.ofArray(key), 0, key.length)
+        >= 0) {
       return null;
     }
-    if (isOld(position) && entry.length == contentBytes) {
-      put(key, hash, entry, key.length, entry.length - key.length);
+    MemorySegment value = ring.asSlice(valueAt, contentBytes(position) - key.length);
+    T read = reader.apply(value);
+    if (isUse && isOld(position)) {
+      byte[] copy = value.toArray(JAVA_BYTE);
+      put(key, hash, copy, 0, copy.length);
     }
-    return entry;
+    return read;
   }
 
   /** Replaces a key's entry. A value that is too large only ends the older one. */

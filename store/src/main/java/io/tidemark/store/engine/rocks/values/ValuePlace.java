@@ -4,7 +4,6 @@ import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.rocks.buffer.StoredValue;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +45,6 @@ public record ValuePlace(
     return value != null && isStandIn(value.term())
         ? read(value.seqno(), new ByteReader(value.value()))
         : null;
-  }
-
-  /** The value itself, from a stand-in of the cache. */
-  public Versioned valueIn(Versioned cached) {
-    int end = cached.value().length;
-    return new Versioned(term, seqno, Arrays.copyOfRange(cached.value(), end - valueBytes, end));
   }
 
   public Versioned standIn() {

@@ -7,9 +7,11 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import io.tidemark.store.data.KeyHash;
 import java.lang.foreign.Arena;
+import java.lang.foreign.ValueLayout;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,8 +39,8 @@ class ValueRingTest {
         random.nextBytes(value);
         ring.put(key, hash, value, 0, value.length);
         newest.put(number, Bytes.concat(key, value));
-      } else if (ring.get(key, hash, Integer.MAX_VALUE) != null) {
-        assertThat(ring.get(key, hash, Integer.MAX_VALUE)).isEqualTo(newest.get(number));
+      } else if (entryOf(ring, key, hash) != null) {
+        assertThat(entryOf(ring, key, hash)).isEqualTo(newest.get(number));
         hits++;
       }
     }
@@ -51,7 +53,7 @@ class ValueRingTest {
     ring.put(key, -1, new byte[100], 0, 100);
     for (int number = 0; number < 1000; number++) {
       ring.put(Ints.toByteArray(number), number, new byte[500], 0, 500);
-      assertThat(ring.get(key, -1, Integer.MAX_VALUE)).hasSize(101);
+      assertThat(entryOf(ring, key, -1)).hasSize(101);
     }
   }
 
@@ -75,6 +77,12 @@ class ValueRingTest {
     assertThatThrownBy(() -> ring.put(key, 7, new byte[10], 5, 10))
         .isInstanceOf(IndexOutOfBoundsException.class);
 
-    assertThat(ring.get(key, 7, Integer.MAX_VALUE)).isNull();
+    assertThat(entryOf(ring, key, 7)).isNull();
+  }
+
+  /** The key and then its value, or null. */
+  private static byte @Nullable [] entryOf(ValueRing ring, byte[] key, long hash) {
+    return ring.get(
+        key, hash, true, value -> Bytes.concat(key, value.toArray(ValueLayout.JAVA_BYTE)));
   }
 }
