@@ -22,7 +22,7 @@ Refusing only the resumption after a folder's sync is not possible, since the Ja
 
 It now has the node's cure. The Java binding has no call to resume by hand, and RocksDB's resumption can only be refused as a whole. To refuse it and no more would have left a program that repeats its commit, as the manual says, repeating it for ever after any full disk.
 So the store keeps a commit's batches until they are flushed (`Resumption`). The next commit that can write 8 MiB opens the engine again, and applies them again. That was long thought too large, but the sequencer reads only the window, and a snapshot already refuses an engine that is behind it.
-It also cures an exhausted quota, after which a program had to close the store and lose what was pending. It costs the snapshots that are open then.
+By reasoning it also cures an exhausted quota that RocksDB meets, after which a program had to close the store and lose what was pending. The test's quota does not show that, since it passes without the opening too. It costs the snapshots that are open then.
 
 **Tests.** `FullFolderIT`, seen to fail without the fix. `DatabaseTest.aCloseThatHangsIsAnErrorWhichStopsANode` covers the limit.
 

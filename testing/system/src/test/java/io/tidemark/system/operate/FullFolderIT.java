@@ -47,8 +47,7 @@ class FullFolderIT {
 
   enum Fault {
     FOLDER_SYNC,
-    WRITES,
-    MANIFEST,
+    FLUSH,
     QUOTA
   }
 
@@ -75,8 +74,7 @@ class FullFolderIT {
       assertThat(program.inputReader().readLine()).isEqualTo("open");
       switch (fault) {
         case FOLDER_SYNC -> disk.fillForNamesOf(".blob");
-        case WRITES -> disk.fill();
-        case MANIFEST -> disk.fillFor("MANIFEST");
+        case FLUSH -> disk.fillFor(".blob");
         case QUOTA -> disk.exhaustQuota();
       }
       program.getOutputStream().close();
