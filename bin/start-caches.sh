@@ -45,15 +45,17 @@ make_caches() {
   echo "The training has ended."
 }
 
-# Sets $cache_file to the cache of this kind, node or command. If there is none, it has them made.
-find_cache() {
+# Sets $cache_file to the cache of this kind, node or command, if there is one.
+look_for_cache() {
   cache_file=
   cache=$(cache_folder)
-  if [ -z "$cache" ]; then
-    return
-  elif [ -r "$cache/$1.aot" ]; then
-    cache_file=$cache/$1.aot
-  else
+  [ -z "$cache" ] || [ ! -r "$cache/$1.aot" ] || cache_file=$cache/$1.aot
+}
+
+# Looks for the cache of this kind, and has the caches made if it is missing.
+find_cache() {
+  look_for_cache "$1"
+  if [ -n "$cache" ] && [ -z "$cache_file" ]; then
     find "$cache" -maxdepth 0 -mmin +$RETRY_MINUTES -exec rm -rf {} + 2>/dev/null || true
     # Of several commands that begin together, one makes the folder.
     if mkdir "$cache" 2>/dev/null; then

@@ -4,6 +4,7 @@ import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.LocalFounding;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.server.config.Address;
+import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.node.Node;
@@ -13,11 +14,13 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -46,6 +49,11 @@ public final class Training {
           "cert issue a",
           "call --as a ledger.transfer {\"from\":\"a/1\",\"to\":\"b/1\",\"amount\":1,\"currency\":\"EUR\"}",
           "query ledger.account {\"account\":\"a/1\"}",
+          "ledger audit",
+          "backup FILE",
+          "export FILE",
+          "archive sync --wait 20",
+          "drain --undo east-1",
           "transfer-leader");
 
   private Training() {}
@@ -100,9 +108,14 @@ public final class Training {
         (name, own) ->
             members.add(new NodeConfig.Member(name, "east", own.peer(), own.client().httpsUrl())));
     var budget = NodeConfig.Budget.DEFAULT.withMemory(EngineOptions.LEAST_MEMORY_BYTES);
+    URI place = cluster.root().toAbsolutePath().resolve("archive").toUri();
+    var archive = new ArchiveConfig(place, Path.of(""), ArchiveConfig.DEFAULT_DELAY, null, true);
     List<NodeConfig> configs = new ArrayList<>();
     for (var node : listens.entrySet()) {
-      configs.add(cluster.configure(node.getKey(), node.getValue(), members, List.of(), budget));
+      configs.add(
+          cluster
+              .configure(node.getKey(), node.getValue(), members, List.of(), budget)
+              .withHistory(0, archive.withKey(cluster.archiveKey(node.getKey()))));
     }
     return configs;
   }
@@ -125,6 +138,9 @@ public final class Training {
   private static void giveCommands(Path folder) {
     for (String command : EVERYDAY_COMMANDS) {
       List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
+      arguments.replaceAll(
+          word ->
+              word.equals("FILE") ? folder.resolve("out-" + UUID.randomUUID()).toString() : word);
       arguments.add("--dir=" + folder);
       var _ = Main.run(arguments.toArray(String[]::new));
     }
