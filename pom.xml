@@ -330,6 +330,7 @@
           <!-- Each test class starts a cluster of its own, and one runs for every four cores. -->
           <forkCount>${clusters}</forkCount>
           <reuseForks>false</reuseForks>
+          <argLine>${argLine} "@${maven.multiModuleProjectDirectory}/testing/lab/src/main/resources/io/tidemark/lab/cluster/brief.options"</argLine>
           <!-- Longest first, by the times in .surefire-durations, which bin/check writes. -->
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>

@@ -1,11 +1,15 @@
 package io.tidemark.lab.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.server.config.ArchiveConfig;
 import io.tidemark.server.config.NodeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -208,11 +212,24 @@ public final class ClusterOptions {
    */
   @CanIgnoreReturnValue
   public ClusterOptions small() {
+    jvmOptions.addAll(briefOptions());
     return heap(1L << 30)
         .lease(PATIENT_LEASE)
         .budget(budget.withMemory(256L << 20))
-        .memoryOnDemand()
-        .jvmOption("-XX:TieredStopAtLevel=1");
+        .memoryOnDemand();
+  }
+
+  /** JVM options with which a short-lived process spends little time on compiling. */
+  public static List<String> briefOptions() {
+    try {
+      return Resources.readLines(
+              Resources.getResource(ClusterOptions.class, "brief.options"), UTF_8)
+          .stream()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Adds an option to each node's JVM. {@code {node}} in it becomes the node's name. */

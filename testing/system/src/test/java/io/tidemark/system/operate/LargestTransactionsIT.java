@@ -186,12 +186,13 @@ class LargestTransactionsIT {
     var _ = Vault.writeJar(jar, Largest.class);
     return LocalCluster.options()
         .voters(3)
-        .small()
+        .lease(ClusterOptions.PATIENT_LEASE)
+        .budget(ClusterOptions.BUDGET.withMemory(256L << 20))
+        .memoryOnDemand()
         .heap((long) HEAP_MIB << 20)
         .jvmOption("-XX:-UseZGC")
         .jvmOption("-XX:+UseG1GC")
         .jvmOption("-XX:G1HeapRegionSize=4m")
-        .jvmOption("-XX:TieredStopAtLevel=4")
         .folder(folder.resolve("c"))
         .application(jar);
   }

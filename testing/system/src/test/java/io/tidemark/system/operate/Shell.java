@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.regex.Pattern;
 
 /** A user's terminal, in a folder of its own, with the built distribution on the path. */
 public record Shell(Path folder) {
@@ -22,6 +23,11 @@ public record Shell(Path folder) {
   public static final String PATIENTLY =
       "env TIDEMARK_JAVA_OPTIONS=\"$TIDEMARK_JAVA_OPTIONS -D%s=%d\" "
           .formatted(ConsensusSettings.LEASE_PROPERTY, ClusterOptions.PATIENT_LEASE.toMillis());
+
+  private static final String JAVA_OPTIONS =
+      "-Xms128m -XX:-AlwaysPreTouch " + String.join(" ", ClusterOptions.briefOptions());
+
+  private static final Pattern PLAIN_CALL = Pattern.compile("(^|[ '])(bin/)?tidemark ");
 
   private static final Duration PATIENCE = Duration.ofMinutes(15);
 
@@ -80,9 +86,7 @@ public record Shell(Path folder) {
                 + ":"
                 + System.getenv("PATH"));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
-    builder
-        .environment()
-        .put("TIDEMARK_JAVA_OPTIONS", "-Xms128m -XX:-AlwaysPreTouch -XX:TieredStopAtLevel=1");
+    builder.environment().put("TIDEMARK_JAVA_OPTIONS", JAVA_OPTIONS);
     builder.environment().put("TIDEMARK_CACHE", startCachesFor(command));
     builder.environment().put(Logbooks.VARIABLE, logbooks().folder().toString());
     return new Job(builder.start(), log);
@@ -95,7 +99,7 @@ public record Shell(Path folder) {
    */
   private static String startCachesFor(String command) {
     String trained = System.getenv(StartCache.VARIABLE);
-    return trained != null && command.replace(PATIENTLY, "").startsWith("tidemark ")
+    return trained != null && PLAIN_CALL.matcher(command).find() && !command.contains("PATH=")
         ? Path.of(trained).getParent().toString()
         : "off";
   }

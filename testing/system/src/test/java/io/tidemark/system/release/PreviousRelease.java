@@ -43,6 +43,7 @@ record PreviousRelease(String version, String commit) {
           "this checkout lacks the history of " + version + ": " + archived.output().strip());
     }
     shell.ok("tar xf sources.tar");
+    shell.ok("cp '%s' .mvn".formatted(CHECKOUT.resolve(".mvn/jvm.config"))); // Halves the build.
     shell.ok("mvn --batch-mode --quiet -Dquick --projects cli --also-make package");
     Path copy = Files.createTempDirectory(home.getParent(), "partial");
     shell.ok("cp -R cli/target/tidemark/. '" + copy + "'");
