@@ -275,7 +275,6 @@ public final class Window {
    */
   public void rollbackTo(TxId position) {
     requireUncommitted(position);
-    link();
     openAppends = null;
     counters.clear();
     // Also if the undone wrote nothing, or their views would show what comes in their place.
