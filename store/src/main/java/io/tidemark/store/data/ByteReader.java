@@ -52,6 +52,17 @@ public final class ByteReader {
     return position < end && array[position] >= 0 ? array[position++] : getLongerNumber();
   }
 
+  /** The same for a number that is as likely to take two bytes as one. */
+  public long getSmallNumber() {
+    int at = position;
+    if (at + 1 >= end || (array[at] & array[at + 1]) < 0) {
+      return getLongerNumber();
+    }
+    int more = array[at] >> (Integer.SIZE - 1);
+    position = at + 1 - more;
+    return (array[at] & 0x7F) | (array[at + 1] << 7 & more);
+  }
+
   /** Reads a number of up to eight bytes at once, as a loop would mispredict its length. */
   private long getLongerNumber() {
     if (end - position < Long.BYTES) {

@@ -7,6 +7,7 @@ import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.Words;
 import io.tidemark.store.engine.Revision;
+import io.tidemark.store.window.counter.PlacedKey;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -67,7 +68,7 @@ final class Arena {
   }
 
   /** Appends a version, a deletion if {@code value} is absent, and returns its address. */
-  int append(long term, long seqno, ByteSlice key, ByteSlice value) {
+  int append(long term, long seqno, PlacedKey key, ByteSlice value) {
     int address = begin(term, seqno, key, value.isAbsent() ? DELETED : value.length());
     int valueAt = offsetOf(address) + KEY + key.length();
     Words.append(value.array(), value.offset(), chunk, valueAt, value.length());
@@ -75,13 +76,13 @@ final class Arena {
   }
 
   /** The same for a counter. */
-  int append(long term, long seqno, ByteSlice key, long number) {
+  int append(long term, long seqno, PlacedKey key, long number) {
     int address = begin(term, seqno, key, Long.BYTES);
     ByteWriter.LONG.set(chunk, offsetOf(address) + KEY + key.length(), number);
     return address;
   }
 
-  private int begin(long term, long seqno, ByteSlice key, int valueLength) {
+  private int begin(long term, long seqno, PlacedKey key, int valueLength) {
     int keyLength = key.length();
     int size = KEY + keyLength + Math.max(0, valueLength);
     int at = padded[USED];
@@ -96,7 +97,7 @@ final class Arena {
     INT.set(bytes, at + PREVIOUS, NONE); // The last copy may have left bytes here.
     INT.set(bytes, at + VALUE_LENGTH, valueLength);
     INT.set(bytes, at + KEY_LENGTH, keyLength);
-    Words.append(key.array(), key.offset(), bytes, at + KEY, keyLength);
+    key.appendTo(bytes, at + KEY);
     return chunkNumber << OFFSET_BITS | at;
   }
 

@@ -100,20 +100,13 @@ public final class Window {
         continue;
       }
       readKey.point(reader.keyArray(), 0, reader.keyLength());
-      if (reader.isDelete()) {
-        readValue.setAbsent();
-      } else {
-        readValue.set(reader.valueArray(), reader.valueOffset(), reader.valueLength());
-      }
       noteSetting(reader.seqno(), readKey);
       Generation generation = growingFor(reader.seqno());
-      if (readValue.length() != Long.BYTES) {
-        generation.append(batch.term(), reader.seqno(), readKey, readValue);
-        continue;
-      }
-      generation.append(batch.term(), reader.seqno(), readKey, readValue.asLong());
-      if (readKey.place() != CounterPlace.NONE && tags.opens(readKey.place(), batch.term())) {
-        tags.note(readKey.place(), batch.term());
+      if (reader.valueLength() == Long.BYTES) {
+        generation.append(batch.term(), reader.seqno(), readKey, reader.number());
+        noteCounter(readKey.place(), batch.term());
+      } else {
+        generation.append(batch.term(), reader.seqno(), readKey, readValue());
       }
     }
     batch.appended().setRelease(readAppends.build(batch.term(), batch.payload()));
@@ -345,6 +338,20 @@ public final class Window {
    */
   public long bytesAbove(long seqno) {
     return versions.bytesAbove(seqno);
+  }
+
+  private ByteSlice readValue() {
+    if (reader.isDelete()) {
+      readValue.setAbsent();
+      return readValue;
+    }
+    return readValue.set(reader.valueArray(), reader.valueOffset(), reader.valueLength());
+  }
+
+  private void noteCounter(long place, long term) {
+    if (place != CounterPlace.NONE && tags.opens(place, term)) {
+      tags.note(place, term);
+    }
   }
 
   private void noteSetting(long seqno, ByteSlice key) {

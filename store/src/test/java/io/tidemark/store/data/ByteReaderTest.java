@@ -20,6 +20,9 @@ class ByteReaderTest {
 
       assertThat(in.getNumber()).isEqualTo(number);
       assertThat(in.remaining()).isEqualTo(following.length);
+      in.moveTo(0);
+      assertThat(in.getSmallNumber()).isEqualTo(number);
+      assertThat(in.remaining()).isEqualTo(following.length);
     }
   }
 

@@ -2,7 +2,7 @@ package io.tidemark.store.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.store.data.ByteSlice;
+import io.tidemark.store.window.counter.PlacedKey;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
@@ -14,12 +14,13 @@ class ArenaTest {
     Arrays.fill(source, (byte) 7);
     var arena = new Arena();
     for (int length = 1; length < 40; length++) {
-      ByteSlice bytes = new ByteSlice().set(source, 0, length);
-      int address = arena.append(1, length, bytes, bytes);
+      var key = new PlacedKey();
+      key.point(source, 0, length);
+      int address = arena.append(1, length, key, key);
 
       assertThat(arena.previous(address)).isEqualTo(Arena.NONE);
-      assertThat(arena.key(address)).isEqualTo(bytes.toArray());
-      assertThat(arena.version(address).value()).isEqualTo(bytes.toArray());
+      assertThat(arena.key(address)).isEqualTo(key.toArray());
+      assertThat(arena.version(address).value()).isEqualTo(key.toArray());
     }
   }
 }

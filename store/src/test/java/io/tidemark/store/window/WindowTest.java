@@ -109,6 +109,19 @@ class WindowTest {
     assertThat(undone.find(key, 0, 2).seqno()).isEqualTo(1);
   }
 
+  @Test
+  void aCheckOfARangeSeesTheWriteThatWasJustMade() {
+    Spans table = Spans.of(List.of(Span.of(TABLE)));
+    var key = new StoredKey(TABLE.key(Bytes.EMPTY));
+    window.write(1, 1, key, new byte[] {1});
+    assertThat(window.anyWritten(table, 0)).isEqualTo(key.bytes());
+
+    window.write(1, 2, key, new byte[] {2});
+    List<Long> seen = new ArrayList<>();
+    window.forEachWritten(table, 0, (_, seqno) -> seen.add(seqno));
+    assertThat(seen).containsExactly(2L, 1L);
+  }
+
   private static List<StoredKey> twoWithOneHash() {
     Map<Integer, StoredKey> seen = new HashMap<>();
     for (long number = 0; ; number++) {

@@ -42,6 +42,9 @@ public final class BatchReader {
   private static final int FAMILIES = Family.values().length;
   private static final int MADE_VALUES_BYTES = 2048;
 
+  /** Room for a stamp, or for the short names of a key with their slashes. */
+  private static final int SPARE_KEY_BYTES = 64;
+
   private final ByteReader in = new ByteReader();
   private final Slices spaces = new Slices();
   private final Slices names = new Slices();
@@ -76,6 +79,8 @@ public final class BatchReader {
   private byte[] valueArray = Bytes.EMPTY.array();
   private int valueOffset;
   private int valueLength;
+  private long counter;
+  private boolean isWidened;
 
   /**
    * The values that do not lie in the payload as they are: counters and requests' rows. It is
@@ -283,10 +288,12 @@ public final class BatchReader {
 
   /** The array in which the value lies. Those bytes of it never change. */
   public byte[] valueArray() {
+    widenCounter();
     return valueArray;
   }
 
   public int valueOffset() {
+    widenCounter();
     return valueOffset;
   }
 
@@ -294,11 +301,16 @@ public final class BatchReader {
     return valueLength;
   }
 
+  /** The value as a number, if it has eight bytes. */
+  public long number() {
+    return isCounter() ? counter : (long) ByteWriter.LONG.get(valueArray, valueOffset);
+  }
+
   /** The value, or null for a delete. */
   public byte @Nullable [] copyValue() {
     return isDelete()
         ? null
-        : Arrays.copyOfRange(valueArray, valueOffset, valueOffset + valueLength);
+        : Arrays.copyOfRange(valueArray(), valueOffset, valueOffset + valueLength);
   }
 
   /** Adds the write to the list if it appends a row, and says whether it does. */
@@ -310,7 +322,7 @@ public final class BatchReader {
       return false;
     }
     if (isCounter()) {
-      rows.add(listedKey, new ByteSlice().set(valueArray, valueOffset, valueLength));
+      rows.add(listedKey, new ByteSlice().set(valueArray(), valueOffset, valueLength));
     } else {
       rows.add(listedKey, valueOffset, valueLength);
     }
@@ -442,7 +454,9 @@ public final class BatchReader {
     readKey(knownSpace);
     boolean hasPrior = (tag & BatchFormat.PRIOR_MASK) == BatchFormat.PRIOR_PATCH;
     if (isCounter()) {
-      widen(in.getSigned());
+      counter = in.getSigned();
+      valueLength = Long.BYTES;
+      isWidened = false;
       unreadPriorAt = in.position();
       if (hasPrior) {
         in.skipThreeNumbers();
@@ -474,14 +488,22 @@ public final class BatchReader {
       in.moveTo(unreadPriorAt);
       priorTerm = term - in.getNumber();
       priorSeqno = seqno - in.getNumber();
-      priorCounter = (long) ByteWriter.LONG.get(valueArray, valueOffset) - in.getSigned();
+      priorCounter = counter - in.getSigned();
       in.moveTo(end);
       unreadPriorAt = 0;
     }
   }
 
-  private void widen(long counter) {
-    beginMadeValue().putLong(counter);
+  /** Most readers take a counter as a {@link #number}, so it gets bytes only on demand. */
+  private void widenCounter() {
+    if (!isWidened && isCounter()) {
+      widen(counter);
+      isWidened = true;
+    }
+  }
+
+  private void widen(long number) {
+    beginMadeValue().putLong(number);
     valueLength = Long.BYTES;
   }
 
@@ -525,21 +547,15 @@ public final class BatchReader {
   private void readKey(int knownSpace) {
     ByteReader bytes = in;
     byte[] payload = bytes.array();
-    int end = spaces.length(knownSpace);
-    byte[] into = withRoom(key, end);
-    Words.appendName(payload, spaces.offset(knownSpace), into, 0, end);
-    long part = isFirstVersion ? 2L * bytes.getLength() : bytes.getNumber();
+    int end = copy(spaces, knownSpace, 0);
+    long part = isFirstVersion ? 2L * bytes.getLength() : bytes.getSmallNumber();
     for (int parts = 0; (part & 1) == 1 && parts < BatchFormat.NAMES_IN_KEY; parts++) {
-      int name = names.resolve(part >>> 1, bytes);
-      int length = names.length(name);
-      into = withRoom(into, end + length);
-      Words.appendName(payload, names.offset(name), into, end, length);
-      end += length;
-      into[end++] = '/';
-      part = bytes.getNumber();
+      end = copy(names, names.resolve(part >>> 1, bytes), end);
+      key[end++] = '/';
+      part = bytes.getSmallNumber();
     }
     int rest = restOfKey(part);
-    into = withRoom(into, end + rest);
+    byte[] into = withRoom(key, end + rest);
     Words.appendName(payload, bytes.skip(rest), into, end, rest);
     end += rest;
     if ((tag & BatchFormat.PRIOR_MASK) == BatchFormat.STAMPED) {
@@ -547,6 +563,17 @@ public final class BatchReader {
       end += Stamp.BYTES;
     }
     keyLength = end;
+  }
+
+  /** Adds a space or a name to the key, and returns where that then ends. */
+  private int copy(Slices from, int index, int at) {
+    int length = from.length(index);
+    if (length <= Slices.SHORT_BYTES) {
+      from.copyStart(index, key, at);
+    } else {
+      System.arraycopy(in.array(), from.offset(index), withRoom(key, at + length), at, length);
+    }
+    return at + length;
   }
 
   /** How many bytes a key has after its names, by the number that follows those. */
@@ -557,12 +584,12 @@ public final class BatchReader {
     return (int) (part >>> 1);
   }
 
-  /** The key's array, grown if it lacks room for a slash or a stamp after so many bytes. */
+  /** The key's array, grown if it lacks {@link #SPARE_KEY_BYTES} after so many bytes. */
   private byte[] withRoom(byte[] present, int length) {
-    if (length + Stamp.BYTES <= present.length) {
+    if (length + SPARE_KEY_BYTES <= present.length) {
       return present;
     }
-    key = Arrays.copyOf(present, length + Stamp.BYTES);
+    key = Arrays.copyOf(present, length + SPARE_KEY_BYTES);
     return key;
   }
 

@@ -66,6 +66,19 @@ public class PlacedKey extends ByteSlice {
             : CounterPlace.NONE;
   }
 
+  /** Copies it to the end of what an array holds, and may overwrite up to 32 bytes after that. */
+  public final void appendTo(byte[] target, int at) {
+    int length = length();
+    if (length < PAIR_BYTES || length > 2 * PAIR_BYTES) {
+      Words.append(array(), offset(), target, at, length);
+      return;
+    }
+    Words.WORD.set(target, at, first);
+    Words.WORD.set(target, at + Long.BYTES, second);
+    Words.WORD.set(target, at + length - PAIR_BYTES, secondLast);
+    Words.WORD.set(target, at + length - Long.BYTES, last);
+  }
+
   private void readAnyLength(byte[] array, int offset, int length) {
     hash = (int) KeyHash.of(array, offset, length);
     place = CounterPlace.of(array, offset, length);

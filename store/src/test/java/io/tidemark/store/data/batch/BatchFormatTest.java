@@ -8,7 +8,9 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.Role;
+import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.Family;
@@ -16,8 +18,10 @@ import io.tidemark.store.data.FormatException;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.RequestRow;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Stamp;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Verdict;
+import io.tidemark.store.data.VersionSlice;
 import io.tidemark.store.data.Versioned;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -172,6 +176,65 @@ class BatchFormatTest {
       read.add(Bytes.wrap(reader.copyKey()));
     }
     assertThat(read).isEqualTo(written);
+  }
+
+  @Test
+  void namesOfAnyLengthComeBackThoughOneIsAnotherWithZerosAfterIt() {
+    BatchWriter writer = new BatchWriter();
+    writer.begin(2, 9000, 1000);
+    List<Bytes> written = new ArrayList<>();
+    for (int length = 0; length < 120; length++) {
+      String name = "abc" + "\0".repeat(length % 60);
+      var table = new Space(Family.SMALL, "t".repeat(1 + length % 40));
+      byte[] key = table.key(Bytes.utf8(name + "/" + name + "/" + "k".repeat(2 * length)));
+      writer.insert(key, text("v"));
+      written.addAll(List.of(Bytes.wrap(key), Bytes.utf8("v")));
+    }
+    writer.endTransaction();
+
+    BatchReader reader = new BatchReader().open(writer.seal());
+    assertThat(reader.nextTransaction()).isTrue();
+    assertThat(keysAndValues(reader)).isEqualTo(written);
+  }
+
+  @Test
+  void aCounterComesBackWithItsPriorHoweverLargeItIs() {
+    for (long value : List.of(7L, 1L << 48, Long.MIN_VALUE)) {
+      var prior = new CounterVersion();
+      prior.set(VersionSlice.of(new Versioned(1, 3, Bytes.ofLong(value - 9).array())));
+      ByteSlice key = ByteSlice.of(key("north/a"));
+      BatchWriter writer = new BatchWriter();
+      writer.begin(2, 9000, 1000);
+      writer.replaceCounter(key, KeyShape.of(key), value, prior);
+      writer.endTransaction();
+
+      BatchReader reader = new BatchReader().open(writer.seal());
+      assertThat(reader.next()).isTrue();
+      assertThat(reader.number()).isEqualTo(value);
+      byte[] told = new byte[reader.priorLength()];
+      reader.copyPriorValue(told, 0);
+      assertThat(told).isEqualTo(Bytes.ofLong(value - 9).array());
+      assertThat(reader.priorSeqno()).isEqualTo(3);
+      assertThat(reader.copyValue()).isEqualTo(Bytes.ofLong(value).array());
+    }
+  }
+
+  @Test
+  void anAppendedRowGetsItsStampAndItsDateAlsoIfItIsAsLongAsACounter() {
+    for (int length = Long.BYTES; length <= Long.BYTES + 1; length++) {
+      ByteSlice key = ByteSlice.of(Stamp.restamped(paymentKey(0), Stamp.UNSEQUENCED, 0));
+      BatchWriter writer = new BatchWriter();
+      writer.beginDated(2, 9000, 1234, false);
+      writer.append(key, KeyShape.of(key), ByteSlice.of(new byte[length]), 1);
+      writer.endTransaction();
+      byte[] dated = new byte[length];
+      LedgerTime.writeDate(dated, 1, 1234);
+
+      BatchReader reader = new BatchReader().open(writer.seal());
+      assertThat(reader.nextTransaction()).isTrue();
+      assertThat(keysAndValues(reader))
+          .containsExactly(Bytes.wrap(paymentKey(0)), Bytes.wrap(dated));
+    }
   }
 
   @Test

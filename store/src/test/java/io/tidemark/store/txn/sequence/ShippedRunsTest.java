@@ -50,6 +50,7 @@ class ShippedRunsTest {
               new Procedure<>("stubborn", Long.class, ShippedRunsTest::stubborn),
               new Procedure<>("swap", String.class, ShippedRunsTest::swap),
               new Procedure<>("stamp", Long.class, ShippedRunsTest::stamp),
+              new Procedure<>("double", Long.class, ShippedRunsTest::addAsMuchAgain),
               new Procedure<>("times", Long.class, ShippedRunsTest::times),
               new Procedure<>(
                   "count", Long.class, (tx, _) -> tx.scan(MONEY, KeyRange.ALL, 9).size())));
@@ -81,6 +82,11 @@ class ShippedRunsTest {
     long product = tx.get(MONEY, KEY).asLong() * factor;
     tx.put(MONEY, KEY, Bytes.ofLong(product));
     return product;
+  }
+
+  private static Object addAsMuchAgain(Transaction tx, long unused) {
+    tx.add(MONEY, KEY, tx.get(MONEY, KEY).asLong(), FUNDED);
+    return "doubled";
   }
 
   /** Replaces a text, and returns the first letter of the old one. */
@@ -159,6 +165,17 @@ class ShippedRunsTest {
     assertThat(balance()).isEqualTo(300);
     assertThat(leader.execute(request("1", "times", 2)).applied())
         .isEqualTo(new Outcome.Applied(applied.id(), applied.result(), true));
+  }
+
+  @Test
+  void aCounterThatARunReadsAndAddsToMustNotHaveChanged() {
+    leader.execute(request("1", "set", 10));
+    Request late = shipped("2", "double", 0);
+    leader.execute(request("3", "add", 5));
+
+    leader.execute(late).applied();
+
+    assertThat(leader.get(MONEY, KEY)).isEqualTo(Bytes.ofLong(30));
   }
 
   @Test

@@ -9,6 +9,7 @@ import static io.tidemark.store.engine.rocks.buffer.RowFormat.TERM_AT;
 import static io.tidemark.store.engine.rocks.buffer.RowFormat.VALUE_AT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.Words;
@@ -63,7 +64,11 @@ final class RowBlock {
     int end = begin(write.keyArray(), write.keyLength(), length, hasPrior ? 2 : 1, priorLength);
     int state = end - STATE_BYTES;
     end = putState(row, state, term, write.seqno(), length, end);
-    putValue(state, write.valueArray(), write.valueOffset(), length, end);
+    if (length == Long.BYTES) {
+      ByteWriter.LONG.set(bytes, state + VALUE_AT, write.number());
+    } else {
+      putValue(state, write.valueArray(), write.valueOffset(), length, end);
+    }
     if (hasPrior) {
       int prior = state - STATE_BYTES;
       write.copyPriorValue(bytes, priorLength == Long.BYTES ? prior + VALUE_AT : end);
