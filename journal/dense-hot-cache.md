@@ -73,7 +73,7 @@ It is one store and no node, and its files were 1 GB, in the page cache. Its aud
 | The fourth minute | 31 to 33 |
 | From five minutes on, when the survey had ended | **12 to 13** |
 
-So the design size costs an executor no more than small data does, but only five minutes after a start. Compaction took **7.6 µs** for a transfer, since uniform writes at a low rate are its worst case, and had reached no steady state.
+So the design size costs an executor no more than small data does, but only five minutes after a start, which has [since become half a minute](back-at-full-size.md#the-hot-cache). Compaction took **7.6 µs** for a transfer, since uniform writes at a low rate are its worst case, and had reached no steady state.
 
 ### What it costs on small data
 

@@ -32,8 +32,28 @@ Times are those of the whole command, its start included. The old build ran afte
 
 We guessed that `compare` lost its time in tiny first pieces, and made those 24 times larger. It then took 3.1, 2.9 and 2.7 s under a profiler, so that was wrong.
 
+## At 300 million keys
+
+Seven machines took five minutes to compare 100 million accounts, where the figures above promise two. We first suspected the large tables. On one node with three cores, balances and accounts took 0.45 µs a key, as on small data.
+The third 100 million took three times as long a key, on one core. They are the record's rows of the opening balances, which a load's own check hashes, as `compare --rows` does. That is the likely cause, though those machines were not profiled at that stage.
+
+- They are read in key order, with one system call for each.
+- One thread read nearly all of them. The estimate of a piece sampled 16 of the 95 files, and an import's files each have other banks. So pieces overflowed, and the hashing thread read their rest itself.
+
+A scan now reads rows that lie close together at once, and the estimate looks at up to 128 files. These are single runs.
+
+| Seconds | Before | After |
+| --- | --- | --- |
+| 201 million keys outside the record's files | 42 | Not changed |
+| 101 million rows of the record | About 145, from the pace of its first 90 s | 21 |
+
+The old and the new node gave the same digest for 4 million of those rows. All 329 million keys later took about 105 s, while the machine ran at half its speed.
+
+A node also hashes the next part while its answer is on its way. Each of about 330 parts had waited for a round trip to the farthest node and for the slowest, which is over 20 s on the reference links. That gain is reckoned, and was not measured.
+
 ## What limits it now
 
+- RocksDB's iterator is two fifths of a scan, and the calls into it a fifth. Scattered payments still take a system call each.
 - `compare` asks for 32 MiB at a time, so the pipeline fills and empties for every twenty pieces. The hash alone takes 0.55 s, and the reading 6 s of processor time.
 - `backup` downloads, syncs and checks the file one after another.
 - `export` reads its pages one after another, which takes the node 4.6 s.
