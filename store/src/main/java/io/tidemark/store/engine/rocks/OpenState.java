@@ -23,6 +23,7 @@ import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.db.Tuning;
 import io.tidemark.store.engine.rocks.flush.Flusher;
 import io.tidemark.store.engine.rocks.flush.StagedFiles;
+import io.tidemark.store.engine.rocks.merge.TableMerges;
 import io.tidemark.store.engine.rocks.read.PastSlices;
 import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.read.ReadStates;
@@ -107,6 +108,7 @@ final class OpenState implements AutoCloseable {
     database.checkNewFiles();
     StateHeader head = StateHeader.read(database.live());
     long lastFlush = StagedFiles.recover(database);
+    var _ = TableMerges.start(database);
     long bufferBytes = Tuning.writeBufferBytes(options.memoryBytes());
     lacksForgottenPayments = ForgottenPayments.areDue(database);
     this.database = database;

@@ -16,6 +16,7 @@ import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.files.StateFolder;
+import io.tidemark.store.engine.rocks.hook.CompactionHook;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,6 +41,10 @@ public final class Rig implements AutoCloseable {
           new Space(Family.SMALL, "balances2"),
           new Space(Family.LARGE, "details"),
           new Space(Family.APPEND, "payments"));
+
+  static {
+    CompactionHook.enable(); // As a node does.
+  }
 
   public final MemoryEngine model = new MemoryEngine();
   public final Path folder;

@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.buffer;
 
 import io.tidemark.api.Check;
+import io.tidemark.store.data.Words;
 import java.util.Arrays;
 import java.util.List;
 
@@ -34,6 +35,7 @@ public final class Tournament<S extends Tournament.Source> {
   }
 
   private static final int COLUMN_BYTES = 5;
+  private static final int UNUSED_BITS = Long.SIZE - COLUMN_BYTES * Byte.SIZE;
   private static final int LENGTH_BITS = 3;
   private static final int VALUE_BITS = COLUMN_BYTES * Byte.SIZE + LENGTH_BITS;
   private static final int SOURCE_BITS = 9;
@@ -89,7 +91,7 @@ public final class Tournament<S extends Tournament.Source> {
     if (lastKey.length < length) {
       lastKey = new byte[2 * length];
     }
-    System.arraycopy(source.array(), source.keyOffset(), lastKey, 0, length);
+    Words.append(source.array(), source.keyOffset(), lastKey, 0, length);
     source.next();
     long entry =
         source.isValid() ? entry(index, differingColumn(source, lastKey, 0, length)) : ENDED;
@@ -150,9 +152,7 @@ public final class Tournament<S extends Tournament.Source> {
       byte[] array = source.array();
       int start = source.keyOffset() + (int) column * COLUMN_BYTES;
       int rest = source.keyOffset() + source.keyLength() - start;
-      for (int i = 0; i < COLUMN_BYTES; i++) {
-        value = value << Byte.SIZE | (i < rest ? array[start + i] & 0xFF : 0);
-      }
+      value = rest <= 0 ? 0 : Long.reverseBytes(Words.head(array, start, rest)) >>> UNUSED_BITS;
       value = (value << LENGTH_BITS | Math.min(rest, COLUMN_BYTES + 1)) ^ flip;
     }
     return (column << VALUE_BITS | value) << SOURCE_BITS | (SOURCE_MASK - index);

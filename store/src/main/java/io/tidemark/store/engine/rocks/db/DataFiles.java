@@ -77,6 +77,10 @@ public final class DataFiles {
     return files;
   }
 
+  public static OptionalInt checksumOf(SstFileMetaData file) {
+    return decode(file.fileChecksum());
+  }
+
   public static String nameOf(SstFileMetaData file) {
     return nameOf(file.fileName());
   }

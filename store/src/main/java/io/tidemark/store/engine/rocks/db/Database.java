@@ -4,6 +4,7 @@ import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.Refusals;
+import io.tidemark.store.engine.rocks.hook.CompactionHook;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +32,7 @@ import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileMetaData;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -60,6 +62,7 @@ public final class Database implements AutoCloseable {
 
   private final Path folder;
   private final Tuning tuning;
+  private final CompactionHook hook;
   private final RocksDB rocks;
   private final Map<Column, ColumnFamilyHandle> columns = new EnumMap<>(Column.class);
   private final Map<Column, Options> fileOptions = new EnumMap<>(Column.class);
@@ -92,6 +95,7 @@ public final class Database implements AutoCloseable {
     boolean directIo = !isDamaged && Platform.allowsDirectIo(folder);
     directBlockBytes = directIo ? Platform.blockBytes(folder) : 0;
     DBOptions options = tuning.database(directIo);
+    hook = new CompactionHook(options);
     List<ColumnFamilyDescriptor> wanted = new ArrayList<>();
     for (Column column : Column.stored()) {
       ColumnFamilyOptions own = tuning.column(column);
@@ -326,6 +330,8 @@ public final class Database implements AutoCloseable {
     try {
       if (!closed) {
         closed = true;
+        compacts = false;
+        hook.close();
         OPEN.remove(this);
         readings.forEach(reading -> reading.free(rocks));
         readings.clear();
@@ -337,6 +343,30 @@ public final class Database implements AutoCloseable {
       }
     } finally {
       gate.unlockWrite(stamp);
+    }
+  }
+
+  /** The worker should give up once the database no longer {@link #compacts}. */
+  public void offerCompactionsTo(CompactionHook.Worker worker) {
+    hook.offerTo(worker);
+  }
+
+  /**
+   * {@link ColumnFiles#levels}, for a thread that closing waits for, and that so must not wait for
+   * it.
+   */
+  public List<List<SstFileMetaData>> levelsForCompaction(Column column) {
+    long stamp = gate.tryReadLock();
+    if (stamp == 0) {
+      throw Refusals.closed();
+    }
+    try {
+      if (closed) {
+        throw Refusals.closed();
+      }
+      return ColumnFiles.levelsOf(rocks, handle(column));
+    } finally {
+      gate.unlockRead(stamp);
     }
   }
 

@@ -140,6 +140,15 @@ public final class Tuning implements AutoCloseable {
     return isRushed ? 2 * writeBufferBytes : Math.min(writeBufferBytes, USUAL_BUFFER_BYTES);
   }
 
+  /** The size at which a compaction ends a table. */
+  public static long tableBytes(Column column) {
+    return switch (column) {
+      case META, DATED, REMEMBERED -> 8 * MIB;
+      case LARGE -> 16 * MIB;
+      case SMALL, APPEND, REQUESTS, RECORD, UNDATED, UNDO -> 64 * MIB;
+    };
+  }
+
   long blockCacheUsage() {
     return blockCache.getUsage();
   }
@@ -194,6 +203,7 @@ public final class Tuning implements AutoCloseable {
             // Out of reach: each write is followed by a flush.
             .setWriteBufferSize(4 * writeBufferBytes)
             .setArenaBlockSize(256 << 10)
+            .setTargetFileSizeBase(tableBytes(column))
             .setMaxWriteBufferNumber(3)
             .setMaxBytesForLevelBase(firstLevelBytes(false))
             .setCompressionType(
@@ -212,20 +222,18 @@ public final class Tuning implements AutoCloseable {
             .setPeriodicCompactionSeconds(0);
     return switch (column) {
       // Every flush spans all its keys, so the first level must be small to spare the rest.
-      case META -> options.setMaxBytesForLevelBase(4 * MIB).setTargetFileSizeBase(8 * MIB);
+      case META -> options.setMaxBytesForLevelBase(4 * MIB);
       case SMALL -> options.setMaxBytesForLevelMultiplier(SMALL_LEVEL_RATIO);
       case REQUESTS -> tiered(options, 100);
       case RECORD, UNDO -> options.setNumLevels(2);
       // With fixed levels, the few IDs that come late stay above the rest and are not merged into
       // it.
-      case DATED ->
-          options.setLevelCompactionDynamicLevelBytes(false).setTargetFileSizeBase(8 * MIB);
+      case DATED -> options.setLevelCompactionDynamicLevelBytes(false);
       case UNDATED -> tiered(options, 1000);
       case REMEMBERED ->
           options
               .setMaxBytesForLevelMultiplier(SCATTERED_LEVEL_RATIO)
-              .setMaxBytesForLevelBase(8 * MIB)
-              .setTargetFileSizeBase(8 * MIB);
+              .setMaxBytesForLevelBase(8 * MIB);
       case LARGE -> separated(options);
       case APPEND -> tiered(options, 400);
     };
@@ -263,8 +271,7 @@ public final class Tuning implements AutoCloseable {
     settings.put("uncache_aggressiveness", "300");
     settings.put("verify_output_flags", Integer.toString(READS_COMPACTED_TABLES_BACK));
     // Only this reads back the tables of RocksDB's own flushes, which these columns never have.
-    boolean isOnlyIngested = column == Column.SMALL || column == Column.APPEND;
-    settings.put("paranoid_file_checks", Boolean.toString(!isOnlyIngested));
+    settings.put("paranoid_file_checks", Boolean.toString(!column.isIngested()));
     if (column == Column.LARGE) {
       settings.put("blob_cache", Long.toString(blobCacheBytes));
     }
@@ -292,7 +299,6 @@ public final class Tuning implements AutoCloseable {
         .setMinBlobSize(SEPARATED_BYTES)
         // Its levels hold little but keys, so the first must be small to spare the last.
         .setMaxBytesForLevelBase(8 * MIB)
-        .setTargetFileSizeBase(16 * MIB)
 
         // A compaction keeps such a buffer for each file that it meets, and it meets thousands.
         .setBlobCompactionReadaheadSize(0)
