@@ -92,6 +92,7 @@ class TableMergesTest {
     assertThat(merges.failures()).isZero();
     close();
     open();
+    database.endCompactions();
     assertHolds(database.live(), model, keys);
     database
         .files()
