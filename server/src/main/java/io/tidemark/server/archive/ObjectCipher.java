@@ -2,13 +2,12 @@ package io.tidemark.server.archive;
 
 import com.google.crypto.tink.subtle.AesGcmHkdfStreaming;
 import com.google.crypto.tink.subtle.StreamSegmentDecrypter;
+import com.google.crypto.tink.subtle.StreamSegmentEncrypter;
 import io.tidemark.api.Bytes;
 import io.tidemark.server.keys.DataKey;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
@@ -42,21 +41,34 @@ final class ObjectCipher {
   }
 
   byte[] seal(byte[] plain) throws IOException {
-    var sealed =
-        new ByteArrayOutputStream(label.length() + plain.length + plain.length / 1024 + 128);
-    sealed.write(label.array());
-    try (OutputStream out = cipher.newEncryptingStream(sealed, associated)) {
-      out.write(plain);
+    int bytes = Math.toIntExact(label.length() + cipher.expectedCiphertextSize(plain.length));
+    var sealed = ByteBuffer.allocate(bytes).put(label.array());
+    try {
+      StreamSegmentEncrypter encrypter = cipher.newStreamSegmentEncrypter(associated);
+      sealed.put(encrypter.getHeader());
+      for (int segment = 0, from = 0; sealed.hasRemaining(); segment++) {
+        int to = Math.min(plain.length, plainStartOf(segment + 1));
+        encrypter.encryptSegment(
+            ByteBuffer.wrap(plain, from, to - from), to == plain.length, sealed);
+        from = to;
+      }
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot encrypt " + name, e);
     }
-    return sealed.toByteArray();
+    return sealed.array();
   }
 
   byte[] open(byte[] stored) throws DamagedObjectException {
     var sealed = new ByteArrayInputStream(stored, label.length(), stored.length - label.length());
     try (InputStream in = cipher.newDecryptingStream(sealed, associated)) {
-      return in.readAllBytes();
+      int sealedBytes = stored.length - label.length();
+      int segments = Math.ceilDiv(sealedBytes, SEGMENT_BYTES);
+      int extra = cipher.getCiphertextOffset() + segments * cipher.getCiphertextOverhead();
+      byte[] plain = new byte[Math.max(0, sealedBytes - extra)];
+      if (in.readNBytes(plain, 0, plain.length) < plain.length || in.read() >= 0) {
+        throw new IOException("it has another length than its segments");
+      }
+      return plain;
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new DamagedObjectException(name, e);
     }
