@@ -111,12 +111,17 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
 
   @Override
   public void total(Table table, Row row, ObjLongConsumer<String> totals) {
-    collect(
-        guard("the total of table " + table.name()),
-        row,
-        out ->
-            code.total(
-                ownTable(table), row, (sum, amount) -> out.add(() -> totals.accept(sum, amount))));
+    guard("the total of table " + table.name())
+        .call(
+            loader,
+            () -> row,
+            _ -> {
+              var out = new Outputs<ObjLongConsumer<String>>(new ArrayList<>());
+              code.total(
+                  ownTable(table), row, (sum, amount) -> out.add(to -> to.accept(sum, amount)));
+              return out.sealed();
+            })
+        .accept(totals);
   }
 
   @Override
@@ -218,29 +223,21 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
     return new RawValue(Json.write(value).asUtf8());
   }
 
-  /** Runs a function, and hands on what it has put out only once it has returned. */
-  private void collect(Guard guard, Object row, Consumer<Outputs> function) {
-    List<Runnable> outputs =
-        guard.call(
-            loader,
-            () -> row,
-            _ -> {
-              var out = new Outputs(new ArrayList<>());
-              function.accept(out);
-              return List.copyOf(out.all());
-            });
-    outputs.forEach(Runnable::run);
-  }
-
-  private record Outputs(List<Runnable> all) {
-    void add(Runnable output) {
+  /** What a function puts out, which is handed on only once it has returned. */
+  private record Outputs<T>(List<Consumer<T>> all) {
+    void add(Consumer<T> output) {
       Limits.require(
           "the number of a row's postings or totals", all.size() + 1, MOST_OUTPUTS_OF_ROW);
       all.add(output);
     }
+
+    Consumer<T> sealed() {
+      List<Consumer<T>> soFar = List.copyOf(all);
+      return taker -> soFar.forEach(output -> output.accept(taker));
+    }
   }
 
-  private final class GuardedIndexer implements RecordIndexer {
+  private final class GuardedIndexer implements InBulk.Indexer {
     private final RecordIndexer own;
     private final Guard guard = guard("the record indexer");
 
@@ -254,32 +251,33 @@ final class GuardedApplication implements Application, ContextLoader.Owner {
     }
 
     @Override
-    public void index(Table table, Bytes lentKey, Bytes lentValue, Postings postings) {
-      // A jar may keep them, and a call that was given up may still be reading them.
-      Bytes key = Bytes.copyOf(lentKey.array());
-      Bytes value = Bytes.copyOf(lentValue.array());
-      collect(
-          guard,
-          key,
-          out -> own.index(ownTable(table), key, value, new HeldPostings(postings, out)));
+    public List<@Nullable Consumer<Postings>> forFirstOf(List<Input> rows) {
+      return guard.callForFirstOf(
+          loader,
+          rows,
+          row -> {
+            var held = new HeldPostings(new Outputs<>(new ArrayList<>()));
+            own.index(ownTable(row.table()), row.key(), row.value(), held);
+            return held.out.sealed();
+          });
     }
   }
 
-  private record HeldPostings(RecordIndexer.Postings postings, Outputs out)
+  private record HeldPostings(Outputs<RecordIndexer.Postings> out)
       implements RecordIndexer.Postings {
     @Override
     public void list(Bytes key, long amount) {
-      out.add(() -> postings.list(key, amount));
+      out.add(postings -> postings.list(key, amount));
     }
 
     @Override
     public void add(Bytes key, long amount) {
-      out.add(() -> postings.add(key, amount));
+      out.add(postings -> postings.add(key, amount));
     }
 
     @Override
     public void date(long millis) {
-      out.add(() -> postings.date(millis));
+      out.add(postings -> postings.date(millis));
     }
   }
 

@@ -3,12 +3,15 @@ package io.tidemark.store.app;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
 import io.tidemark.api.procedure.EventType;
+import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.RowChange;
 import io.tidemark.api.procedure.Sweep;
+import io.tidemark.api.procedure.Table;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +45,20 @@ public interface InBulk<A, R> {
     @Override
     default @Nullable Bytes keyOf(RowChange change) {
       return forFirstOf(List.of(change)).getFirst();
+    }
+  }
+
+  /** What rows add to the record's index. Each result makes one row's postings. */
+  interface Indexer extends InBulk<Indexer.Input, Consumer<RecordIndexer.Postings>>, RecordIndexer {
+    /**
+     * Nobody changes these bytes: a jar may keep them, and a call that was given up may read on.
+     */
+    record Input(Table table, Bytes key, Bytes value) {}
+
+    @Override
+    default void index(Table table, Bytes key, Bytes value, Postings postings) {
+      var row = new Input(table, Bytes.copyOf(key.array()), Bytes.copyOf(value.array()));
+      Objects.requireNonNull(forFirstOf(List.of(row)).getFirst()).accept(postings);
     }
   }
 

@@ -6,6 +6,7 @@ import io.tidemark.api.procedure.RecordIndex.Place;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.store.app.InBulk;
 import io.tidemark.store.data.Appends;
 import io.tidemark.store.data.ByteSlice;
 import io.tidemark.store.data.Space;
@@ -118,16 +119,36 @@ final class OpenRun implements PostingRun {
   synchronized void addAll(Appends rows, long afterSeqno, RecordTables tables) {
     var key = new ByteSlice();
     var value = new ByteSlice();
+    List<InBulk.Indexer.Input> gathered = new ArrayList<>();
     rows.prefetch();
     for (int row = rows.firstAbove(afterSeqno); row < rows.count(); row++) {
       RecordTables.Known known = tables.of(rows.key(row, key));
       if (known != null) {
         rows.value(row, value);
-        add(
-            known.table,
-            known.userKey(key, lentKeys),
-            lentValues.copy(value.array(), value.offset(), value.end()),
-            rows.term());
+        Bytes userKey = known.userKey(key, lentKeys);
+        if (indexer instanceof InBulk.Indexer) {
+          gathered.add(
+              new InBulk.Indexer.Input(
+                  known.table, Bytes.copyOf(userKey.array()), Bytes.wrap(value.toArray())));
+        } else {
+          Bytes lent = lentValues.copy(value.array(), value.offset(), value.end());
+          add(known.table, userKey, lent, rows.term());
+        }
+      }
+    }
+    if (indexer instanceof InBulk.Indexer bulk) {
+      addInBulk(bulk, gathered, rows.term());
+    }
+  }
+
+  /** Such an indexer runs on another thread, and going there costs more than ten rows. */
+  private void addInBulk(InBulk.Indexer bulk, List<InBulk.Indexer.Input> rows, long rowsTerm) {
+    for (int done = 0; done < rows.size(); ) {
+      for (var postings : bulk.forFirstOf(rows.subList(done, rows.size()))) {
+        InBulk.Indexer.Input row = rows.get(done++);
+        beginRow(row.table(), row.key(), row.value(), rowsTerm);
+        Objects.requireNonNull(postings).accept(sink);
+        endRow();
       }
     }
   }
@@ -142,6 +163,12 @@ final class OpenRun implements PostingRun {
 
   /** Adds the next row in commit order. If the indexer throws, the run must be thrown away. */
   synchronized void add(Table rowTable, Bytes key, Bytes value, long rowTerm) {
+    beginRow(rowTable, key, value, rowTerm);
+    indexer.index(rowTable, key, value, sink);
+    endRow();
+  }
+
+  private void beginRow(Table rowTable, Bytes key, Bytes value, long rowTerm) {
     long rowSeqno = RecordKey.seqno(key);
     if (rowSeqno > seqno && count - postingsAtMark >= POSTINGS_BETWEEN_MARKS) {
       mark();
@@ -157,7 +184,9 @@ final class OpenRun implements PostingRun {
     Bytes owner = lentNames.copy(key.array(), 0, key.length() - RecordKey.STAMP_BYTES);
     numberAndTag = RecordKey.number(key) << Character.SIZE | Place.tagOf(owner);
     logsOfRow = 0;
-    indexer.index(rowTable, key, value, sink);
+  }
+
+  private void endRow() {
     Limits.require(
         "the size of a transaction's postings",
         bytes() - bytesBeforeTransaction,
