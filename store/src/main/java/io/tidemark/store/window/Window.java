@@ -95,7 +95,7 @@ public final class Window {
     if (batch.payload().length > 0) {
       counters.clear();
     }
-    for (reader.openCold(batch); reader.next(); ) {
+    for (reader.open(batch); reader.next(); ) {
       if (reader.listsIn(readAppends)) {
         continue;
       }

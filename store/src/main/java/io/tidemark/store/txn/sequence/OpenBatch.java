@@ -92,54 +92,26 @@ final class OpenBatch {
       FlatKey key = run.key(i);
       if (key.addsToCounter()) {
         window.writeCounter(term, seqno, key, key.total());
-      } else if (key.isWrite() && !key.isAppended()) {
+        writer.replaceCounter(key, key.shape(), key.total(), key.priorCounter());
+      } else if (key.isWrite() && key.isAppended()) {
+        writer.append(key, key.shape(), key.written(counter), key.dateOffset());
+      } else if (key.isWrite()) {
         write(seqno, key);
       }
     }
-    pending[pendingCount++] = run;
-    if (isInOrder && dateMillis != storedMillis) {
-      storeDate(run, seqno);
-    }
+    end(run, seqno);
     return seqno;
-  }
-
-  private final FlatRun[] pending = new FlatRun[64];
-  private int pendingCount;
-
-  /** Only for timing: the first date's rows are not logged, and range checks miss pending rows. */
-  void encode() {
-    for (int r = 0; r < pendingCount; r++) {
-      FlatRun run = pending[r];
-      Verdict verdict = run.verdict();
-      boolean hasBody = verdict == Verdict.RETURNED || verdict == Verdict.DECLINED;
-      writer.describe(run.envelope(), verdict, hasBody ? run.body() : noBody);
-      for (int i = 0; i < run.keyCount(); i++) {
-        FlatKey key = run.key(i);
-        if (key.addsToCounter()) {
-          writer.replaceCounter(key, key.shape(), key.total(), key.priorCounter());
-        } else if (key.isWrite() && key.isAppended()) {
-          writer.append(key, key.shape(), key.written(counter), key.dateOffset());
-        } else if (key.isWrite()) {
-          encode(key);
-        }
-      }
-      writer.endTransaction();
-    }
-    pendingCount = 0;
   }
 
   /** The same for a run whose adds broke a bound. It writes only its request's record. */
   long addDeclined(FlatRun run, Result.Declined result) {
     long seqno = begin(run, Verdict.DECLINED, ByteSlice.of(result.body().array()));
-    encode();
-    writer.describe(run.envelope(), Verdict.DECLINED, ByteSlice.of(result.body().array()));
     end(run, seqno);
     return seqno;
   }
 
   /** Shows the batch to readers, and returns it. */
   TxBatch seal() {
-    encode();
     TxBatch batch = writer.seal();
     count = 0;
     store.advance(batch);
@@ -167,6 +139,7 @@ final class OpenBatch {
     }
     long seqno = firstSeqno + count++;
     EnvelopeSlices envelope = run.envelope();
+    writer.describe(envelope, verdict, body);
     if (!run.requestKey().isAbsent()) {
       valueBytes.truncate(0);
       RequestRow.encode(envelope.role, envelope.fingerprint, verdict, body, seqno, valueBytes);
@@ -201,6 +174,7 @@ final class OpenBatch {
 
   private void insert(long seqno, StoredKey key, Bytes value) {
     window.write(term, seqno, key, value.array());
+    writer.insert(key.bytes(), value.array());
   }
 
   private static StoredKey timeKey(Bytes key) {
@@ -213,13 +187,6 @@ final class OpenBatch {
       return; // Deleting an absent key changes nothing.
     }
     window.write(term, seqno, write, value);
-  }
-
-  private void encode(FlatKey write) {
-    ByteSlice value = write.written(counter);
-    if (value.isAbsent() && write.isPriorKnown() && write.prior().isAbsent()) {
-      return;
-    }
     if (write.isPriorKnown()) {
       writer.replace(write, write.shape(), value, write.prior());
     } else {

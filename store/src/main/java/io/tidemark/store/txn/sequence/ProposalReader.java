@@ -25,8 +25,6 @@ final class ProposalReader<T> {
   private final ByteReader in;
   private int next;
   private int keys;
-  private int fetchedTo;
-  private int sink;
 
   ProposalReader(ProposedWrites<T> writes, Preparer preparer, WindowView head) {
     this.writes = writes;
@@ -52,12 +50,6 @@ final class ProposalReader<T> {
 
   /** Reads the next write, and returns whether it is a run that {@code into} now holds. */
   boolean next(Contender<T> into) {
-    if (in.position() >= fetchedTo) {
-      fetchedTo = in.position() + Math.min(in.remaining(), 16 << 10);
-      for (int at = in.position(); at < fetchedTo; at += 64) {
-        sink += in.array()[at];
-      }
-    }
     int index = next++;
     int runLength;
     Request request;

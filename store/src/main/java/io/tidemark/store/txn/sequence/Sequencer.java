@@ -182,7 +182,7 @@ public final class Sequencer<T> {
     time.read(prepared.attempt.preparer.wallMillis());
     Contender<T> contender = contenders.next();
     contender.open(prepared);
-    sequence(contender, noRanges); batch.encode();
+    sequence(contender, noRanges);
   }
 
   /** Like a {@link #submit} of each in turn, but cheaper. */
@@ -204,10 +204,10 @@ public final class Sequencer<T> {
       contenders.next().open(all.get(i));
       contenders.keep();
       if (contenders.isFull()) {
-        contenders.drain(turn); batch.encode();
+        contenders.drain(turn);
       }
     }
-    contenders.drain(turn); batch.encode();
+    contenders.drain(turn);
   }
 
   /**
@@ -232,10 +232,10 @@ public final class Sequencer<T> {
         contenders.keep();
       }
       if (contenders.isFull()) {
-        contenders.drain(turn); batch.encode();
+        contenders.drain(turn);
       }
     }
-    contenders.drain(turn); batch.encode();
+    contenders.drain(turn);
     return proposal.keys();
   }
 
@@ -267,7 +267,7 @@ public final class Sequencer<T> {
       // version.
       boolean mayLackCause =
           aPredictionFailed && run.isClientTransaction() && run.ending instanceof Ending.Failed;
-      Fate fate = mayLackCause ? lose(contender, null) : sequence(contender, ranges); batch.encode();
+      Fate fate = mayLackCause ? lose(contender, null) : sequence(contender, ranges);
       aPredictionFailed |=
           fate != Fate.WROTE && contender.run.isTransaction() && rerun.wasForecastToWrite(i);
       if (fate != Fate.LOST) {
