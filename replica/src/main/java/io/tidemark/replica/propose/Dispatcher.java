@@ -20,12 +20,6 @@ final class Dispatcher {
   /** While runs often block, one that has taken this long is taken to be waiting for the disk. */
   private static final long WAITING_NANOS = 80_000;
 
-  /**
-   * A shorter run has most likely lost its processor. Batches must go on then, since single runs
-   * are dearer, and the node is short of cores already.
-   */
-  private static final long STUCK_NANOS = 20_000_000;
-
   private static final int MOST_IN_BATCH = 64;
 
   private final Proposer.Host host;
@@ -143,7 +137,7 @@ final class Dispatcher {
   private boolean giveBatch(Runner runner) {
     long nowNanos = contact.nowNanos();
     // While runs wait, each write gets an executor to itself, so that the shares of them are exact.
-    int most = host.runsBlock() || hasStuckRun() ? 1 : MOST_IN_BATCH;
+    int most = host.runsBlock() || countWaiting() > 0 ? 1 : MOST_IN_BATCH;
     List<Execution> batch = new ArrayList<>(Math.min(most, writeQueue.waiting()));
     boolean more = inflight.closedGate() == null;
     for (long nanos = 0; more && batch.size() < most && nanos < Proposer.SPACING_NANOS; ) {
@@ -239,15 +233,6 @@ final class Dispatcher {
 
   private boolean isWaiting(Runner runner) {
     return runner.inRun && ageNanos(runner) > waitingNanos();
-  }
-
-  private boolean hasStuckRun() {
-    for (Runner runner : working) {
-      if (runner.inRun && ageNanos(runner) > STUCK_NANOS) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private int countWaiting() {
