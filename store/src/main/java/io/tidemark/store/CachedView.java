@@ -24,6 +24,11 @@ record CachedView(View whole) implements View {
   }
 
   @Override
+  public void prefetchCached(List<byte[]> keys) {
+    whole.prefetchCached(keys);
+  }
+
+  @Override
   public Cursor scan(ScanRange range) {
     throw new NotInMemory();
   }

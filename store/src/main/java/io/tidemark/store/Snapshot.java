@@ -67,6 +67,9 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
   private @Nullable RecentReads recent;
   private int batchReads;
 
+  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the prefetches.
+  private long prefetchSink;
+
   /** What an owner of the store adds for a reader that no server stands in front of. */
   public interface Guard {
     /** Whether a version below the watermark would survive a crash. */
@@ -269,11 +272,18 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
 
   /**
    * Brings into the processor's cache what will show these keys of new request IDs to be absent.
-   * Keep the result, or the compiler drops the loads.
    */
-  public long prefetchRequests(List<StoredKey> keys) {
-    return window.prefetchAbsent(keys, baseSeqno)
-        + base.prefetchRequests(Lists.transform(keys, StoredKey::bytes));
+  public void prefetchRequests(List<StoredKey> keys) {
+    prefetchSink =
+        window.prefetchAbsent(keys, baseSeqno)
+            + base.prefetchRequests(Lists.transform(keys, StoredKey::bytes));
+  }
+
+  /** The same for keys that are about to be read, of which the caches may have the values. */
+  public void prefetch(List<StoredKey> keys) {
+    requireReadable();
+    prefetchSink = window.prefetchAbsent(keys, baseSeqno);
+    base.prefetchCached(Lists.transform(keys, StoredKey::bytes));
   }
 
   /**

@@ -8,8 +8,11 @@ import io.tidemark.api.procedure.OwnerRule;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.StoredTable;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.NotInMemory;
 import io.tidemark.store.txn.audit.Act;
+import io.tidemark.store.window.StoredKey;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetRequest;
 import io.tidemark.wire.v1.KeyName;
@@ -53,23 +56,33 @@ public final class MemoryReads {
 
   private static @Nullable List<@Nullable Row> rows(
       Snapshot memory, List<KeyName> keys, Principal caller, Catalog catalog) {
-    List<@Nullable Row> rows = new ArrayList<>(keys.size());
-    long bytes = 0;
+    List<Bytes> named = new ArrayList<>(keys.size());
+    List<StoredKey> stored = new ArrayList<>(keys.size());
     for (KeyName name : keys) {
-      Table table = catalog.table(name.getTable());
-      Bytes key = Wire.bytes(name.getKey());
+      StoredTable known = catalog.stored(name.getTable());
+      Table table = known.table();
+      Bytes key = Wire.shared(name.getKey());
       // A record's rows may have retired to the archive, and the audit trail points to them.
       if (table.layout() == Table.Layout.RECORD
           || table.name().equals(Act.TABLE.name())
           || !isAllowedUnasked(caller, table, key)) {
         return null;
       }
-      Row row = memory.row(table, key);
-      bytes += row == null ? 0 : row.value().length();
+      named.add(key);
+      stored.add(known.key(key));
+    }
+    if (stored.size() > 1) {
+      memory.prefetch(stored);
+    }
+    List<@Nullable Row> rows = new ArrayList<>(keys.size());
+    long bytes = 0;
+    for (int i = 0; i < stored.size(); i++) {
+      Versioned found = memory.read(stored.get(i));
+      bytes += found == null ? 0 : found.value().length;
       if (bytes > MOST_BYTES) {
         return null;
       }
-      rows.add(row);
+      rows.add(found == null ? null : new Row(named.get(i), found.bytes(), found.version()));
     }
     return rows;
   }

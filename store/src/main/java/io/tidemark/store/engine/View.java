@@ -38,6 +38,9 @@ public interface View extends AutoCloseable {
     return 0;
   }
 
+  /** Loads what a {@link #cached} of each key needs, with the waits for memory overlapped. */
+  default void prefetchCached(List<byte[]> keys) {}
+
   /** The rows of a range, whose ends are of one family. */
   Cursor scan(ScanRange range);
 

@@ -53,7 +53,7 @@ public final class ScannedRequest {
       }
     }
     if (keys.size() > 1) {
-      batch.getFirst().prefetchSink += snapshot.prefetchRequests(keys);
+      snapshot.prefetchRequests(keys);
     }
   }
 

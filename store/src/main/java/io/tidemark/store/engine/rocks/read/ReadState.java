@@ -29,6 +29,7 @@ import io.tidemark.store.engine.rocks.undo.UndoRun;
 import io.tidemark.store.engine.rocks.values.ValueFiles;
 import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -218,6 +219,19 @@ public final class ReadState implements RecordSource {
       } else {
         layers.scan(storedOf(column), column, range, cache, visitor);
       }
+    } finally {
+      release();
+    }
+  }
+
+  /** See {@link io.tidemark.store.engine.View#prefetchCached}. */
+  void prefetch(List<byte[]> keys) {
+    long[] hashes = new long[keys.size()];
+    Arrays.setAll(hashes, i -> KeyHash.of(keys.get(i)));
+    retainForRead();
+    try {
+      layers.prefetch(hashes);
+      hot.prefetch(hashes);
     } finally {
       release();
     }

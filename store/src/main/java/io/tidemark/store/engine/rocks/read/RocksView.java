@@ -75,6 +75,11 @@ public final class RocksView implements View {
   }
 
   @Override
+  public void prefetchCached(List<byte[]> keys) {
+    state.prefetch(keys);
+  }
+
+  @Override
   public long prefetchRequests(List<byte[]> keys) {
     return state.frontiers().prefetchRequests(keys);
   }
