@@ -79,8 +79,6 @@ final class Dispatcher {
     }
     boolean othersWait = awake - 1 == countWaiting();
     boolean rests = othersWait && !runner.spare && !arriveGathered && inflight.isStreaming();
-    int v = io.tidemark.replica.flow.Variant.now();
-    rests &= v != 3 && v < 5;
     inflight.sendOpen();
     if (rests) {
       // The runs since the last rest count toward the spacing.

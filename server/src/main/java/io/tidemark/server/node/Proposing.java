@@ -162,24 +162,8 @@ final class Proposing implements Proposer.Host, AutoCloseable {
 
   @Override
   public void startExecutor() {
-    if (io.tidemark.replica.flow.Variant.now() >= 5 && Thread.currentThread().getName().startsWith("front")) {
-      Runner runner = inline.get();
-      if (runner != null) {
-        inline.set(null);
-        Runner.Step step;
-        while ((step = runner.next()) != Runner.Step.STOP) {
-          if (step == Runner.Step.RUN) {
-            runner.run();
-          }
-        }
-        inline.set(runner);
-        return;
-      }
-    }
     executors.start();
   }
-
-  private final ThreadLocal<Runner> inline = ThreadLocal.withInitial(() -> proposer.join().newRunner(false, () -> {}));
 
   @Override
   public void offload(Runnable task) {

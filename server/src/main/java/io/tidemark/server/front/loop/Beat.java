@@ -71,15 +71,13 @@ public final class Beat {
     long elapsedNanos = nowNanos - reviewedNanos;
     long newWrites = writes.getAsLong() - writesBefore;
     long newRequests = requests.getAsLong() - requestsBefore;
-    if (false && restedNanos * 100 < elapsedNanos * LEAST_REST_PERCENT) {
+    if (tempo.isShared() && restedNanos * 100 < elapsedNanos * LEAST_REST_PERCENT) {
       retryNanos = nowNanos + RETRY_NANOS;
     }
     Gathering wait = allowed.get();
-    long usualNanos = 2 * newWrites >= newRequests ? wait.nanosFor(newWrites, elapsedNanos) : 0;
-    int v = io.tidemark.replica.flow.Variant.now();
-    if (usualNanos > 0 && wait.stretchNanos() == 0) {
-      usualNanos = v == 1 ? 160_000 : v == 4 ? 60_000 : v == 2 || v == 3 || v == 6 ? 0 : usualNanos;
-    }
+    servesAtOnce = wait.servesAtOnce(newWrites, elapsedNanos, servesAtOnce);
+    long usualNanos =
+        2 * newWrites >= newRequests && !servesAtOnce ? wait.nanosFor(newWrites, elapsedNanos) : 0;
     long stretchNanos = wait.stretchNanos();
     boolean isShared = nowNanos - retryNanos >= 0;
     // Reads wait for the sockets to be read, and not for the beat.

@@ -1,6 +1,5 @@
 package io.tidemark.lab.bench;
 
-import io.tidemark.replica.flow.Variant;
 import static io.tidemark.lab.bench.rig.Layout.FOLLOWER;
 import static io.tidemark.lab.bench.rig.Layout.LEADER;
 
@@ -254,34 +253,12 @@ final class RigSteps {
       this.mayGiveUp = mayGiveUp;
     }
 
-    private final java.util.concurrent.atomic.AtomicLongArray hist = new java.util.concurrent.atomic.AtomicLongArray(Variant.COUNT * 10000);
-    private final long[][] cpu = new long[3][Variant.COUNT];
-
-    private long cpuOf(String node) {
-      return ProcessHandle.of(cluster.process(node).pid().orElseThrow()).get().info().totalCpuDuration().get().toMillis();
-    }
-
-    private String pct(int v, double p) {
-      long all = 0;
-      for (int i = 0; i < 10000; i++) all += hist.get(v * 10000 + i);
-      long sum = 0;
-      int i = 0;
-      for (; i < 9999 && (sum += hist.get(v * 10000 + i)) < all * p; i++) {}
-      return "%.2f".formatted(i * 0.02 - 20);
-    }
-
     void count(Settled write) {
       Drive drive = counted;
       if (drive != null
           && seating.isMeasured(write.bank())
           && write.answeredNanos() - drive.originNanos() >= LEAD_IN.toNanos()) {
         followersCommits.increment();
-        long wait = write.answeredNanos() - write.dueNanos();
-        long ms = System.currentTimeMillis() - wait / 1_000_000;
-        long phase = ms % Variant.MILLIS;
-        if (phase > 150 && phase < Variant.MILLIS - 60) {
-          hist.incrementAndGet(Variant.at(ms) * 10000 + (int) Math.min(9999, wait / 20_000));
-        }
       }
     }
 
@@ -295,16 +272,8 @@ final class RigSteps {
       counted = drive;
       List<Cores> groups = List.of(layout.leader(), layout.follower(), layout.rest());
       List<Cores.Ticks> before = groups.stream().map(Cores::ticks).toList();
-      int last = Variant.now();
-      long[] was = {cpuOf(FOLLOWER), cpuOf(LEADER), System.currentTimeMillis()};
       while (!gaveUp && drive.elapsedNanos() < schedule.endNanos()) {
         Await.sleep(LOOK);
-        if (Variant.now() != last) {
-          long[] is = {cpuOf(FOLLOWER), cpuOf(LEADER), System.currentTimeMillis()};
-          for (int i = 0; i < 3; i++) cpu[i][last] += is[i] - was[i];
-          was = is;
-          last = Variant.now();
-        }
         List<String> deaths = cluster.deaths();
         if (!deaths.isEmpty()) {
           drive.stop();
@@ -316,9 +285,6 @@ final class RigSteps {
                 && drive.unanswered() > schedule.peakRate();
       }
       counted = null;
-      for (int v = 0; v < Variant.COUNT; v++) {
-        System.err.println("VAR " + v + " " + pct(v, .5) + " " + pct(v, .9) + " " + pct(v, .99) + " F" + cpu[0][v] * 100 / Math.max(1, cpu[2][v]) + " L" + cpu[1][v] * 100 / Math.max(1, cpu[2][v]));
-      }
       endNanos = drive.elapsedNanos();
       if (gaveUp) {
         drive.stop();
