@@ -18,6 +18,9 @@ final class Exchange {
   /** A write that is this much slower than the quickest has queued. It is about a detour's cost. */
   private static final long QUEUE_NANOS = 50_000_000;
 
+  /** So many may be that late. Clients with a backlog then get equal rates, as in FAST TCP. */
+  private static final int QUEUED_WRITES = 128;
+
   /** An answer that is older than this says nothing of the node any more. */
   private static final long FRESH_NANOS = 1_000_000_000;
 
@@ -57,12 +60,17 @@ final class Exchange {
   }
 
   /**
-   * Whether this session's writes stand in a queue. Now and then it says no all the same, so that
-   * one write can show that an earlier one is only slow.
+   * Whether many of this session's writes stand in a queue. A few may be late for the sake of other
+   * clients, and holding the next ones back would only add to that. Now and then it says no all the
+   * same, so that one write can show that an earlier one is only slow.
    */
   boolean hasQueue(Lateness lateness, Alarm alarm) {
-    return !writesSentAtNanos.isEmpty()
-        && alarm.now() - writesSentAtNanos.getFirst() > lateness.leastNanos() + QUEUE_NANOS
+    if (writesSentAtNanos.isEmpty()) {
+      return false;
+    }
+    long ageNanos = alarm.now() - writesSentAtNanos.getFirst();
+    long lateNanos = ageNanos - lateness.leastNanos() - QUEUE_NANOS;
+    return outstanding.writes() * lateNanos > QUEUED_WRITES * ageNanos
         && !alarm.isDue(writesSentAtNanos.getLast() + QUEUE_NANOS);
   }
 

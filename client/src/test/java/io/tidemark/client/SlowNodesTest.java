@@ -215,6 +215,27 @@ class SlowNodesTest {
   }
 
   @Test
+  void aModestClientOfAnOverloadedClusterWaitsNoLongerThanItsNodeMakesIt() {
+    all.forEach(node -> node.commitNanos += MILLISECONDS.toNanos(150));
+    all.forEach(node -> node.reportLoad(100));
+    cluster.run(100);
+    waitsMillis.clear();
+
+    for (int i = 0; i < 500; i++) {
+      long start = cluster.nowMillis();
+      var _ =
+          clients
+              .getFirst()
+              .writeAsync(ClientFixture.put())
+              .thenRun(() -> waitsMillis.add(cluster.nowMillis() - start));
+      cluster.run(10);
+    }
+    cluster.run(300);
+
+    assertThat(waitsMillis).hasSize(500).allMatch(millis -> millis < 300);
+  }
+
+  @Test
   void aRegionThatFallsSilentIsLeftAsAWholeAndNotNodeByNode() {
     all.forEach(node -> node.commitNanos += MILLISECONDS.toNanos(80));
     write(3000);
