@@ -5,7 +5,7 @@ import io.tidemark.api.Bytes;
 /**
  * Says what goes into an application's {@link RecordIndex}. Each node calls it for every row that
  * is appended to the application's record tables, shortly after the commit. It must depend on the
- * row alone.
+ * row alone, and may be called on several threads at once.
  */
 public interface RecordIndexer {
   int KEY_BYTES = 255;
