@@ -36,6 +36,7 @@ The machine has no counters of instructions, so `perf` sampled addresses, and th
 | Counters as numbers; an encoder with one check of room for each write; rows stamped and dated in the entry; a hash of sixteen bytes at a time | 2.15 to 1.99 µs | None |
 | That, with keys as words, fixed-width runs, and the leader's links in groups of 64 | 1.77 to 1.55 | 0.71 to 0.65 |
 | Keys copied to the window from their words; the reader keeps names as words and counters as numbers | 0.95 times, and 0.99 in a run of the first part alone | 0.90 times |
+| Keys of up to 47 bytes and names of up to 16 as words, as jars have them. Timed with the ledger's tables ten bytes longer | 0.94 times; none with the ledger's own | 0.93 times |
 
 | On the links, for a transaction | Gain |
 | --- | --- |
@@ -47,7 +48,7 @@ A run is now 915 bytes in place of 877, and still 282 when packed.
 
 ### On whole nodes
 
-`bench rig --rate 160000 --seconds 10` ran three times in turn on a 32-core virtual AMD EPYC of family 25, with all but the last row of the first table. **Its host withheld 11 to 33% of the time,** so no run held the rate, and the waits say nothing. No answer was wrong.
+`bench rig --rate 160000 --seconds 10` ran three times in turn on a 32-core virtual AMD EPYC of family 25, with the first two rows of the first table. **Its host withheld 11 to 33% of the time,** so no run held the rate, and the waits say nothing. No answer was wrong.
 
 | µs | Before | After |
 | --- | --- | --- |

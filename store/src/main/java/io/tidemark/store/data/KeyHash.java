@@ -39,14 +39,25 @@ public final class KeyHash {
     return of(ODD, OTHER_ODD, array, offset, length);
   }
 
-  /** That of a key of 16 to 32 bytes, given its first two words and its last two. */
-  public static long of(long first, long second, long secondLast, long last, int length) {
-    return mix(
-        fold(fold(SEED ^ first, OTHER_SEED ^ second) ^ secondLast, OTHER_SEED ^ last) + length);
+  /** For a key of up to two words. It differs from the hash of the same bytes in an array. */
+  public static long of(long head, long tail) {
+    return fold(SEED ^ head, OTHER_SEED ^ tail);
   }
 
-  public static long unseeded(long first, long second, long secondLast, long last, int length) {
-    return mix(fold(fold(ODD ^ first, OTHER_ODD ^ second) ^ secondLast, OTHER_ODD ^ last) + length);
+  /**
+   * That of a key of 16 to 48 bytes, from its words: the first two, the next two if it has over 32
+   * bytes, and the last two.
+   */
+  public static long of(long w0, long w1, long w2, long w3, long w4, long w5, int length) {
+    long hash = fold(SEED ^ w0, OTHER_SEED ^ w1);
+    hash = length > 2 * PAIR_BYTES ? fold(hash ^ w2, OTHER_SEED ^ w3) : hash;
+    return mix(fold(hash ^ w4, OTHER_SEED ^ w5) + length);
+  }
+
+  public static long unseeded(long w0, long w1, long w2, long w3, long w4, long w5, int length) {
+    long hash = fold(ODD ^ w0, OTHER_ODD ^ w1);
+    hash = length > 2 * PAIR_BYTES ? fold(hash ^ w2, OTHER_ODD ^ w3) : hash;
+    return mix(fold(hash ^ w4, OTHER_ODD ^ w5) + length);
   }
 
   /** Keys of 16 to 32 bytes, which are most, all take the same branches. */

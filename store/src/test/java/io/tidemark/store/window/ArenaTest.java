@@ -3,7 +3,6 @@ package io.tidemark.store.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.store.window.counter.PlacedKey;
-import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class ArenaTest {
@@ -11,9 +10,11 @@ class ArenaTest {
   @Test
   void aVersionHasNoneBeforeItUntilItIsLinkedWhateverLayAfterTheLastOnesBytes() {
     byte[] source = new byte[100];
-    Arrays.fill(source, (byte) 7);
+    for (int i = 0; i < source.length; i++) {
+      source[i] = (byte) (7 + i);
+    }
     var arena = new Arena();
-    for (int length = 1; length < 40; length++) {
+    for (int length = 1; length < 60; length++) {
       var key = new PlacedKey();
       key.point(source, 0, length);
       int address = arena.append(1, length, key, key);

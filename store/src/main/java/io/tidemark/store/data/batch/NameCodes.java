@@ -48,13 +48,14 @@ final class NameCodes {
     return count;
   }
 
-  /** The name's code, or {@link #UNKNOWN}. This much is short enough to be inlined. */
+  /** The name's code, or {@link #UNKNOWN}. */
   int find(byte[] batch, byte[] name, int offset, int length) {
-    if (length <= Long.BYTES && offset <= name.length - Long.BYTES) {
+    if (length <= SHORT_BYTES && offset <= name.length - Long.BYTES) {
       long head = (long) Words.WORD.get(name, offset) & Words.mask(length);
-      int slot = slotOf(KeyHash.of(head));
+      long tail = tailOf(name, offset, length);
+      int slot = slotOf(KeyHash.of(head, tail));
       int place = (int) slots[slot + PLACE];
-      if (slots[slot + HEAD] == head && (char) place == length + 1) {
+      if (slots[slot + HEAD] == head && slots[slot + TAIL] == tail && (char) place == length + 1) {
         return place >>> CODE_SHIFT;
       }
     }
@@ -78,7 +79,7 @@ final class NameCodes {
   private int search(byte[] batch, byte[] name, int offset, int length) {
     long head = headOf(name, offset, length);
     long tail = tailOf(name, offset, length);
-    long hash = length <= Long.BYTES ? KeyHash.of(head) : KeyHash.of(name, offset, length);
+    long hash = length <= SHORT_BYTES ? KeyHash.of(head, tail) : KeyHash.of(name, offset, length);
     for (int slot = slotOf(hash); ; slot = (slot + WORDS) & (SLOTS * WORDS - 1)) {
       long place = slots[slot + PLACE];
       int at = (int) (place >>> Integer.SIZE);

@@ -7,7 +7,7 @@ import io.tidemark.store.data.Words;
 
 /**
  * A stored key where it lies, with all that the window works out from it. Its bytes are loaded
- * once, so that finding and writing it take a few instructions and no branch on its length.
+ * once, so that finding and writing it take few instructions.
  */
 public class PlacedKey extends ByteSlice {
   private static final int PAIR_BYTES = 2 * Long.BYTES;
@@ -45,54 +45,62 @@ public class PlacedKey extends ByteSlice {
   /** Use this and not {@link #set}, unless the window never gets the key. */
   public final void point(byte[] array, int offset, int length) {
     set(array, offset, length);
-    if (length < PAIR_BYTES || length > 2 * PAIR_BYTES) {
-      readAnyLength(array, offset, length);
+    if (!hasWords(length)) {
+      readShortOrLong(array, offset, length);
       return;
     }
-    long one = (long) Words.WORD.get(array, offset);
-    long two = (long) Words.WORD.get(array, offset + Long.BYTES);
-    long three = (long) Words.WORD.get(array, offset + length - PAIR_BYTES);
-    long four = (long) Words.WORD.get(array, offset + length - Long.BYTES);
-    first = one;
-    second = two;
-    secondLast = three;
-    last = four;
-    middle = 0;
-    middleAndLength = (long) length << LENGTH_SHIFT;
-    hash = (int) KeyHash.of(one, two, three, four, length);
+    boolean hasMiddle = length > 2 * PAIR_BYTES;
+    long w0 = (long) Words.WORD.get(array, offset);
+    long w1 = (long) Words.WORD.get(array, offset + Long.BYTES);
+    long w2 = hasMiddle ? (long) Words.WORD.get(array, offset + PAIR_BYTES) : 0;
+    long w3 = hasMiddle ? (long) Words.WORD.get(array, offset + PAIR_BYTES + Long.BYTES) : 0;
+    long w4 = (long) Words.WORD.get(array, offset + length - PAIR_BYTES);
+    long w5 = (long) Words.WORD.get(array, offset + length - Long.BYTES);
+    keep(w0, w1, w2, w3, w4, w5, length);
+    hash = (int) KeyHash.of(w0, w1, w2, w3, w4, w5, length);
     place =
-        (byte) one == Family.SMALL.code()
-            ? CounterPlace.of(KeyHash.unseeded(one, two, three, four, length))
+        (byte) w0 == Family.SMALL.code()
+            ? CounterPlace.of(KeyHash.unseeded(w0, w1, w2, w3, w4, w5, length))
             : CounterPlace.NONE;
   }
 
   /** Copies it to the end of what an array holds, and may overwrite up to 32 bytes after that. */
   public final void appendTo(byte[] target, int at) {
     int length = length();
-    if (length < PAIR_BYTES || length > 2 * PAIR_BYTES) {
+    if (!hasWords(length)) {
       Words.append(array(), offset(), target, at, length);
       return;
     }
     Words.WORD.set(target, at, first);
     Words.WORD.set(target, at + Long.BYTES, second);
+    if (length > 2 * PAIR_BYTES) {
+      Words.WORD.set(target, at + PAIR_BYTES, middle);
+      Words.WORD.set(target, at + PAIR_BYTES + Long.BYTES, middleAndLength);
+    }
+    // These come last, as they overwrite the length.
     Words.WORD.set(target, at + length - PAIR_BYTES, secondLast);
     Words.WORD.set(target, at + length - Long.BYTES, last);
   }
 
-  private void readAnyLength(byte[] array, int offset, int length) {
+  private static boolean hasWords(int length) {
+    return length >= PAIR_BYTES && length <= CounterPlace.LONGEST_KEY;
+  }
+
+  private void readShortOrLong(byte[] array, int offset, int length) {
     hash = (int) KeyHash.of(array, offset, length);
     place = CounterPlace.of(array, offset, length);
-    if (place == CounterPlace.NONE) {
-      return;
+    if (place != CounterPlace.NONE) {
+      long end = length < Long.BYTES ? 0 : (long) Words.WORD.get(array, end() - Long.BYTES);
+      keep(Words.head(array, offset, length), 0, 0, 0, 0, end, length);
     }
-    boolean isShort = length < PAIR_BYTES;
-    int end = offset + length;
-    first = Words.head(array, offset, length);
-    second = isShort ? 0 : (long) Words.WORD.get(array, offset + Long.BYTES);
-    secondLast = isShort ? 0 : (long) Words.WORD.get(array, end - PAIR_BYTES);
-    last = length < Long.BYTES ? 0 : (long) Words.WORD.get(array, end - Long.BYTES);
-    middle = isShort ? 0 : (long) Words.WORD.get(array, offset + PAIR_BYTES);
-    long rest = isShort ? 0 : Words.head(array, offset + PAIR_BYTES + Long.BYTES, Long.BYTES - 1);
-    middleAndLength = rest | (long) length << LENGTH_SHIFT;
+  }
+
+  private void keep(long w0, long w1, long w2, long w3, long w4, long w5, int length) {
+    first = w0;
+    second = w1;
+    middle = w2;
+    middleAndLength = (w3 & Words.mask(Long.BYTES - 1)) | (long) length << LENGTH_SHIFT;
+    secondLast = w4;
+    last = w5;
   }
 }
