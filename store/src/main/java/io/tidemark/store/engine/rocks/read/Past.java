@@ -45,8 +45,7 @@ final class Past {
     }
     YoungSearch young = new YoungSearch(key);
     state.readYoungHistory(seqno, young);
-    Versioned found = young.isDecided ? young.value : getFlushed(key, current, young.earliest);
-    return found == null ? null : state.whole(key, found);
+    return young.isDecided ? young.value : getFlushed(key, current, young.earliest);
   }
 
   /** Searches the runs that are in files, for a key that was written at {@code writtenAt}. */
@@ -70,7 +69,7 @@ final class Past {
         for (UndoBlock block = blockOf(run, band, key, seqno); block.nextOf(key); ) {
           Versioned value = block.valueAt(seqno);
           if (value != null) {
-            return value;
+            return state.whole(key, value);
           }
           earliest = Math.min(earliest, block.firstSeqno());
         }
@@ -134,7 +133,7 @@ final class Past {
       return;
     }
     for (boolean more = row.goBackTo(seqno); more && !found.isCompleteFrom(row.seqno()); ) {
-      Versioned value = row.isDelete() ? null : state.whole(key, row.copyState());
+      Versioned value = row.isDelete() ? null : state.wholeOf(row);
       Revision revision =
           value == null
               ? new Revision(new TxId(row.term(), row.seqno()), null)
@@ -222,7 +221,7 @@ final class Past {
             return false;
           }
           if (goesBackToVersion(row) && !row.isDelete()) {
-            add(row.array(), row.keyLength(), row.copyState(), slice);
+            slice.addUnsorted(row.array(), row.keyLength(), state.wholeOf(row));
           }
           return true;
         };
@@ -310,7 +309,7 @@ final class Past {
       BufferedRow row = isDecided ? null : top.find(key, KeyHash.of(key));
       if (row != null && goesBackToVersion(row)) {
         isDecided = true;
-        value = row.isDelete() ? null : row.copyState();
+        value = row.isDelete() ? null : state.wholeOf(row);
       } else if (row != null && row.seqno() > seqno) {
         earliest = row.seqno();
       }

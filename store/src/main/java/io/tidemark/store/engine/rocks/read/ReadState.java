@@ -37,6 +37,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,17 +168,28 @@ public final class ReadState implements RecordSource {
         : null;
   }
 
-  /** Makes a value of what this state's history has, which may be a stand-in. */
+  /** Makes a value of what an undo record has, which may be a stand-in. */
   Versioned whole(byte[] key, Versioned found) {
+    return whole(key, found, () -> ValuePlace.of(found));
+  }
+
+  /** The same for a state of a row in a write buffer. */
+  Versioned wholeOf(BufferedRow row) {
+    Versioned found = row.copyState();
+    if (!ValuePlace.isStandIn(found.term())) {
+      return found;
+    }
+    byte[] key = row.copyKey();
+    return whole(key, found, () -> ValuePlace.ofStored(snapshot.get(Column.LARGE, key)));
+  }
+
+  private Versioned whole(byte[] key, Versioned found, Supplier<@Nullable ValuePlace> finder) {
     if (!ValuePlace.isStandIn(found.term())) {
       return found;
     }
     retainForRead();
     try {
-      ValuePlace place =
-          found.value().length > 0
-              ? ValuePlace.of(found)
-              : ValuePlace.ofStored(snapshot.get(Column.LARGE, key));
+      ValuePlace place = finder.get();
       Check.that(
           place != null && place.seqno() == found.seqno(),
           "a prior that was left in its row is still there",
@@ -400,7 +412,7 @@ public final class ReadState implements RecordSource {
       if (purpose == Purpose.POINT && column == Column.LARGE) {
         ValuePlace place = cachedPlace(key);
         if (canPointTo(place) && layers.find(key, hash) == null) {
-          return ValuePlace.inRow(Objects.requireNonNull(place).seqno());
+          return Objects.requireNonNull(place).standIn();
         }
       }
       Versioned known = inMemory(column, key, hash);
@@ -435,7 +447,7 @@ public final class ReadState implements RecordSource {
 
   private Versioned inValueFile(byte[] key, long hash, ValuePlace place, Purpose purpose) {
     if (purpose == Purpose.POINT && canPointTo(place)) {
-      return ValuePlace.inRow(place.seqno());
+      return place.standIn();
     }
     Versioned value = shared.values.read(key, place);
     if (purpose == Purpose.USE) {

@@ -94,7 +94,8 @@ public final class NewValues implements AutoCloseable {
       return null;
     }
     row.toOldest();
-    boolean lacksBytes = ValuePlace.isStandIn(row.term());
+    ValuePlace noted = ValuePlace.isStandIn(row.term()) ? ValuePlace.of(row.copyState()) : null;
+    boolean lacksBytes = noted != null;
     boolean isLarge = row.valueLength() >= LEAST_BYTES;
     while (!row.isNewest()) {
       row.toNewer();
@@ -102,7 +103,7 @@ public final class NewValues implements AutoCloseable {
     if (!lacksBytes && !isLarge) {
       return null;
     }
-    ValuePlace place = placeOf(row.copyKey(), seqno);
+    ValuePlace place = placeOf(row.copyKey(), seqno, noted);
     if (place != null
         && place.seqno() == seqno
         && (lacksBytes || files.acceptsHistory(place.file()))) {
@@ -135,8 +136,8 @@ public final class NewValues implements AutoCloseable {
     writer.close();
   }
 
-  private @Nullable ValuePlace placeOf(byte[] key, long seqno) {
-    ValuePlace known = cached.apply(key);
+  private @Nullable ValuePlace placeOf(byte[] key, long seqno, @Nullable ValuePlace noted) {
+    ValuePlace known = noted == null ? cached.apply(key) : noted;
     return known != null && known.seqno() == seqno && files.acceptsHistory(known.file())
         ? known
         : inRocksDb(key);

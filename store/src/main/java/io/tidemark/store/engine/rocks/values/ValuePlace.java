@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where one version of a large value lies. In a row, an undo record or a cache it takes the form of
  * a <em>stand-in</em>: a value with the right sequence number, and a term that no transaction has.
- * In the cache the user's bytes follow the place. In a write buffer a stand-in is empty, and means
- * whatever RocksDB holds under the key.
+ * In the cache the user's bytes follow the place. In a write buffer a stand-in means whatever
+ * RocksDB holds under the key, and its place is out of date if that value has moved since.
  *
  * @param frameBytes what it takes in its file
  * @param valueBytes the length of the user's bytes
@@ -24,11 +24,6 @@ public record ValuePlace(
 
   public static boolean isStandIn(long term) {
     return term == STAND_IN_TERM;
-  }
-
-  /** For a write buffer: RocksDB's row has this sequence number, and is a place. */
-  public static Versioned inRow(long seqno) {
-    return new Versioned(STAND_IN_TERM, seqno, new byte[0]);
   }
 
   /** Null unless the {@link StoredValue} is a stand-in. */
