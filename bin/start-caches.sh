@@ -13,7 +13,8 @@ cache_folder() {
   [ "$root" != off ] && command -v cksum >/dev/null || return 0
   # A cache is code, so it must be this user's own.
   [ -O "$root" ] || (umask 077 && mkdir -p "$root" && [ -O "$root" ]) 2>/dev/null || return 0
-  sum=$(LC_ALL=C TZ=UTC ls -lLn --time-style=+%s.%N "$lib" "$JAVA_HOME/release" "$home/conf" 2>&1 | cksum)
+  # A folder's listing would have its count of blocks, which can grow when new files are written back.
+  sum=$(LC_ALL=C TZ=UTC ls -dlLn --time-style=+%s.%N "$lib"/* "$JAVA_HOME/release" "$home"/conf/* 2>&1 | cksum)
   echo "$root/${sum%% *}"
 }
 

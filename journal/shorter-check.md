@@ -1,6 +1,6 @@
 # A shorter check
 
-**Decided:** the linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first. Eight clusters still run at once on 32 cores.
+**Decided:** the linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first. Maven runs without the optimising compiler, and the tests on real nodes use it only for the cipher and the hottest code. Eight clusters still run at once on 32 cores.
 **Still holds:** yes. The aim was half the time, and it was missed, since processor time limits the check.
 **Superseded by:** nothing.
 
@@ -39,8 +39,55 @@ That is 780 s of 32 cores, though a saturated machine inflates such figures. No 
 With 12 on an otherwise quiet machine, the load was 110 to 130, each class took about a third longer, and the whole was no quicker. `DamagedRecordIT` ran out of time there, waiting for its archive to take 280 MB.
 At a load of over 200, so did `LogArchiveIT`, and `ProceduresIT` lost a second node to its runaway call, which was not traced.
 
-In that run the shared caches also vanished halfway. By reading, the outside check calls the checkout's launcher, which has the same jars and another checksum, and so took them for stale. Only plain calls of `tidemark` get them now.
+In that run the shared caches also vanished halfway. The guess was that the outside check calls the checkout's launcher, which has the same jars and another checksum, and so took them for stale. Only plain calls of `tidemark` get them now. But they vanished again, and [the cause was another](bugs/start-caches-go-stale-by-themselves.md).
+
+## A second round, by accounting
+
+This round had two cores of a busy machine, so the whole check was not timed. Each test class ran alone under `perf record -e cpu-clock`, which follows every process that it starts.
+The same work took up to twice the processor time when the other cores were busy. So each comparison below ran old and new **at the same moment**, and each ran once.
+
+| A class, before this round | In all | Nodes | Commands | The test's own process |
+| --- | --- | --- | --- | --- |
+| `RequestsIT` | 43 s | 26, for 3 starts | | 17, of which 6.4 in the optimising compiler |
+| `OperateIT` | 136 | 69, for 7 | 61, for 40 | 6 |
+| `LostArchiveIT` | 97 | 60, of which 24 on the thread `archive` | 23, for 12 | 13 |
+| `FoundIT` | 273 | 183, for 16 without a start cache | 73, for 40 | 17 |
+
+Three causes stood out.
+
+- **The first compiler has no instructions for AES or SHA.** The tests' nodes ran with it alone, and so encrypted 50 MB a second and hashed 155. With the optimising compiler it is over 5,000 and 1,700. The two classes that had run out of time with 12 clusters both fill an archive.
+- **The optimising compiler does not pay in a short process.** Maven needs less than half the time without it, and it took a third of the tests' own processes.
+- **The commands that read a whole state had no start cache,** and loaded 5,000 classes at each start.
+
+| Change | Measured on | Processor seconds |
+| --- | --- | --- |
+| Maven with the first compiler and the parallel collector, also for the earlier releases that tests build | Linting `store` and what it needs | 97 to 41 |
+| Nodes compile the cipher and the hashes fully at once, and other code only when it is a hundred times as hot as usual (`brief.options`) | The nodes of `LostArchiveIT` | 43 to 29. The thread `archive` fell from 19.5 to 3.5 |
+| The same options, where there is nothing to gain | A lone node's start and 10 idle seconds | 7.2 to 7.7, a loss |
+| The same options in the tests' own processes | `LostArchiveIT` | 11.3 to 6.4 |
+| Those commands use the cache, and the training runs some of them | `backup`; `export`; `ledger audit`; `archive check`; `restore` | 4.9 to 2.4; 5.1 to 2.6; 5.1 to 2.3; 4.1 to 2.5; 5.4 to 4.0 |
+| The same, as the cache has 1,400 classes more | `get`; `status` | 1.33 to 1.36; 1.45 to 1.54, a loss |
+| Calls of `tidemark` behind `env` or `sh -c` get the caches too | Not timed. `FoundIT`'s nodes had gone without | |
+
+Those commands use the cache but never have it made, since a restore runs as root and `start --check` promises to change nothing.
+
+### Tried and dropped
+
+| Idea | Result |
+| --- | --- |
+| `brief.options` for the in-process tests | 73 to 51 s on 40 short classes, and 94 to 78 on `api` and `log`. But `store` runs for ten minutes in one process, where code without a profile may lose, and that was not compared |
+| The serial collector or G1 for the tests' nodes, so that the cache also holds their 2,200 lambdas | A start took 4.8 and 5.4 s, against 6.0 with ZGC. The tests would no longer run the users' collector |
+| Other thresholds for the first compiler, less inlining, no huge pages, no relocation of the cache | 7.1 to 7.3 s for a start, against 6.7 |
+| High thresholds alone, without the two rules for the cipher | AES stayed under 110 MB a second, since its quick form needs the *caller* compiled, which runs once for 64 KiB |
+| Cheaper planted bugs | With a current seed one costs about 5 s, of which `javac` is 1.2. Only stale seeds make them dear |
 
 ## What is left
 
-Fewer starts of nodes, by sharing a cluster among a class's tests, is the only large saving in sight. A start costs about 6 processor seconds even with the cache, and a check makes over 500.
+The guess that the tests mostly wait was half right. The long classes do: `ArchiveOwnerIT` now takes 251 processor seconds in 440 s, `DamagedRecordIT` 119 in 180, and `LogArchiveIT` 422 in 563. The short ones, which mostly start nodes and commands, take 1.5 cores or more.
+So the changes above free cores, and hardly shorten a class. The check's time is still the sum of the classes over the number of clusters, and 12 clusters are worth another try.
+
+- **A node's start** costs 5 to 6 s. A quarter is the first compiler. Armeria spends 5% on generating JSON code that is never used, in a static initialiser that no option avoids.
+- **An idle node** takes a tenth of a core in its first minute, so a minute of waiting costs as much as a start. Its threads wake about 1,000 times a second with cold caches. `core` has over a third of that time, and the rest is flat: the chores, the watcher of calls and its saver have about 5% each.
+- **A command** costs 1 to 1.4 s, and `Shell.eventually` starts them without a pause.
+
+Sharing a cluster among a class's tests would save more than any of these, but most of the long classes destroy theirs.

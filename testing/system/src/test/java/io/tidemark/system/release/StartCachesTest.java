@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -26,14 +27,35 @@ class StartCachesTest {
       rm "$TIDEMARK_CACHE/training" && ls "$TIDEMARK_CACHE"/*/training.log
       """;
 
+  /** Gives a jar more blocks, as a file system may when it writes a new file back. */
+  private static final String MORE_BLOCKS =
+      """
+      . ../../bin/start-caches.sh
+      home=$TIDEMARK_CACHE lib=$TIDEMARK_CACHE/lib
+      mkdir "$lib" "$home/conf"
+      truncate -s 1M "$lib/a.jar" && touch -d @1 "$lib/a.jar" && cache_folder
+      head -c 1M /dev/zero >"$lib/a.jar" && touch -d @1 "$lib/a.jar" && cache_folder
+      touch -d @2 "$lib/a.jar" && cache_folder
+      """;
+
+  @Test
+  void theCachesFitWhileAJarOnlyTakesMoreBlocksAndNotOnceItHasChanged(@TempDir Path folder)
+      throws IOException {
+    List<String> caches = run(MORE_BLOCKS, folder).lines().toList();
+
+    assertThat(caches).hasSize(3);
+    assertThat(caches.get(1)).isEqualTo(caches.get(0)).isNotEqualTo(caches.get(2));
+  }
+
   @Test
   void aProgramThatReadsTheFirstCommandsOutputDoesNotWaitForTheTraining(@TempDir Path folder)
       throws IOException {
-    var shell = new ProcessBuilder("sh", "-c", SCRIPT).redirectErrorStream(true);
-    shell.environment().put("TIDEMARK_CACHE", folder.toString());
+    assertThat(run(SCRIPT, folder).strip()).endsWith("training.log");
+  }
 
-    String output = new String(shell.start().getInputStream().readAllBytes(), UTF_8);
-
-    assertThat(output.strip()).endsWith("training.log");
+  private static String run(String script, Path caches) throws IOException {
+    var shell = new ProcessBuilder("sh", "-c", script).redirectErrorStream(true);
+    shell.environment().put("TIDEMARK_CACHE", caches.toString());
+    return new String(shell.start().getInputStream().readAllBytes(), UTF_8);
   }
 }
