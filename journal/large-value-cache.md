@@ -2,7 +2,7 @@
 
 **Decided:** the drain writes large values through a cache of our own, which takes most of the memory that RocksDB's cache of them had.
 **Still holds:** yes. It makes `bench kv` about 1.3 times as cheap, where 1.5 was wanted.
-**Superseded by:** nothing.
+**Superseded by:** [files of values](value-files.md), for the values that the history needs.
 
 ## The problem
 

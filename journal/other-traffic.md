@@ -1,8 +1,8 @@
 # What other traffic costs
 
-**Decided:** an application in a jar and `bulk` get no work of their own, since their time is that of the common path. `kv` needs a stored format that writes a large value once, which is not built yet.
+**Decided:** an application in a jar and `bulk` get no work of their own, since their time is that of the common path. `kv` needs a stored format that writes a large value once.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [files of values](value-files.md), for `kv`.
 
 Unless it says otherwise, a figure is from one node and its driver on four cores of a busy machine, sampled with async-profiler. Shares from such runs are good, and their microseconds are about twice too high.
 [Feeds](late-feeds.md) and [lossy links](lossy-links.md) have pages of their own.
@@ -103,3 +103,23 @@ These are single runs in turn on a quiet 32-core machine, of 8 to 10 s after 20 
 - **`--vary`** gains about 1.3 times on that seed. The follower was only half busy, and the `commit` stage still had a p99 of 98 ms over its 54. So the lossy links still end it, and no longer the cores in a pulse.
 - **`--full`** had the follower 90% busy. `feed` took 3.6 µs, `tail` 0.7, `archive` 0.8, and the collector 2.4 against the leader's 0.6. I had guessed 0.4 for the collector. The tail keeps a dozen objects for each event through 16 spans, so letting spans go once all readers have passed them is the first thing to try.
 - **`contended` has become dearer** at this rate. The leader's packer went from 2.2 to 11.1 µs, and spared `core` only 2.7. The follower's client port went from 20.5 to 23.1, and its compiler from 11 to 14.
+
+## Later, with files of values and a cheaper write path
+
+These are single pairs in turn on a 32-core machine, with seven nodes and 50,000 accounts. Its host withheld 1 to 17% of the processors' time, and in the second pair more from 0.4.0, so these ratios flatter. No run found a violation.
+
+| Run | Commit | 0.4.0 | Now | Ratio |
+| --- | --- | --- | --- | --- |
+| `bulk`, a second | With files of values alone | 179,000 | 248,000 | 1.39 |
+| | `8376b2a1` | 156,000 | 214,000 | 1.37 |
+| `contended --seed 5533` at 20,000: µs on the leader; the busiest follower | With files of values alone | 125; 117 | 114; 113 | 0.92; 0.97 |
+| | `8376b2a1` | 121; 117 | 99; 98 | 0.82; 0.84 |
+
+**Both still miss their aims,** of 1.5 and 0.8.
+
+- **`bulk` is bound by the machine.** Seven nodes at 12.6 µs and the driver at 10 keep 25 of the 32 processors busy. Most of that is what every replica does: the drain 2.2, `core` 2.6 to 3.6, flushes 0.9, the index 1.0, the tree 0.6 and the compiler 1.7. In a profile of one node, no method of the executors had over 6% by itself.
+- **`contended` was not found dearer again.** Its busiest follower spends 23 µs in the client port, 16 in `core`, 13 in the compiler, 12 in executors, 9 in readers and 6 in flushes. Between the earlier figures of both releases, the client port and the compiler had made most of the difference. That seed has 1,924 connections, so the port pays for each message.
+- **Leads there:** a scan of an index opens a cursor in each of up to 64 layers, which is a tenth of the readers' time. Look-ups in RocksDB are 8% of the executors'.
+- **An operator's calls** took 81 µs against a member's 75, and 368 MB against 312, on one node at 20,000 a second in one pair on a busy machine. Flushing and compacting the audit trail are 5 of those µs.
+
+New seeds of `--vary` were not run.

@@ -2,7 +2,7 @@
 
 **Decided:** old values are read a few megabytes at a time, and an undo run that outgrows two pieces goes straight to files.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [files of values](value-files.md), for large values that the history can point to.
 
 A member stored 3,500 values of 1 MiB and deleted them in one transaction. It was Committed, and then
 every replica ran out of heap, again at each restart. The drain cut its work by the batches' bytes, and a

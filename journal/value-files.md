@@ -1,7 +1,7 @@
 # Files of values
 
 **Decided:** the engine writes large values into files of its own, once. Rows and undo records hold only their places.
-**Still holds:** yes.
+**Still holds:** yes. `kv` gains about 1.3 to 1.6 times on one shared disk, where 1.5 was wanted in the worst run. That is not shown.
 **Superseded by:** nothing.
 
 ## The problem
@@ -41,10 +41,52 @@ A pass over all rows would be cheaper still for each key. After an upgrade it wo
 
 ## Traps found while designing
 
-- **A place in a write buffer or a cache can go stale,** since its value may move before the flush. So a buffer holds no place, and the flush believes the cache only for a file that does not wane.
+- **A place in a write buffer or a cache can go stale,** since its value may move before the flush. So a reader asks its snapshot's row, and the flush believes a noted place only in a file that does not wane.
 - **A damaged table of recent rows can be left out and replayed from the log.** A moved row is as new as its table, but no entry of the log writes it. Such tables are now never left out.
 - **A file must outlast every snapshot that lists it,** and the flush that drops it must be durable first. Each snapshot holds the listed files, and the next is taken only after that flush, so one rule gives both.
 - **Expired history used to leave a full disk without taking any room.** Now a move must come first. So the engine and the log leave room for the deadest file's live values, and with under 256 MiB free a dead share of 4% is enough.
+
+## Checks
+
+`ValueFilesModelTest` mixes rewrites, moves, pins, held views, crashes, copies and the change of format, and passed twelve seeds. Eight bugs were planted by hand, and it or `ValueFilesTest` caught each:
+a stale place believed, a move that ignores a later write, a file dropped or a pointer not recorded while the history needs it, a snapshot that holds nothing, a table of moved rows left out, the cache asked before the buffers, and no room for a move.
+
+`bench aging` with five writes in six rewriting two values, on two nodes at 2,500 a second, turned its history over ten times in 120 s. It found no violation, and `disk_ratio` was 0.96.
+
+## Result
+
+Seven nodes shared one disk and 32 cores, with 400,000 accounts and the traffic of `kv`. Each run climbed in steps of 9 s until the median excess passed 100 ms. In the first pair the host withheld a sixth of the processors' time.
+
+| Pair | Release | Offered a second | Committed | Excess p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| 1 | 0.4.0 | 15,000 | 18,700, in a backlog from its warm-up | 1,434; 3,379 |
+| | `8376b2a1` | 15,000 | 14,800 | 75; 184 |
+| | | 24,000 | 16,500 | 2,585; 3,856 |
+| 2 | 0.4.0 | 15,000 | 14,900 | 85; 247 |
+| | | 19,000 | 11,400, with four changes of leader | 1,356; 10,002 |
+| | `8376b2a1` | 15,000 | 15,000 | 12.5; 57 |
+| | | 24,000 | 24,400, with two | 180; 666 |
+
+So 0.4.0 ends at about 15,000 a second there, and this code somewhere below 24,000. No step lay between, and the range at the top of this page is a judgement. An earlier run that was offered 40,000 needed 85 s for 35 s of load.
+A follower's processor time did not fall: 99 µs a call against 96, although 0.4.0 was by then putting its flushes off.
+
+**The roofline.** That disk was always busy once it had taken about 400 MB a second for a while, however much it read. The knock-out had run on one that took 940.
+
+| KB written for a call, on each node, by arithmetic | 0.4.0 | Now | If values stayed in the log |
+| --- | --- | --- | --- |
+| Log | 2.0 | 2.0 | 2.0 |
+| Values and history | 5.1 | 2.7 | 0.1 |
+| Calls a second for seven nodes at 400 MB a second | 8,000 | 12,000 | 27,000 |
+
+The steps above ran on the disk's bursts and the write buffers. **What stands in the way is the second copy, beside the log.** The goal of 60,000 would take 840 MB a second for the log alone.
+
+Three smaller changes followed. None was timed by itself on whole nodes.
+
+| Change | Evidence |
+| --- | --- |
+| The queues of the record's index and the tree keep only appended rows | In the overloaded run the disk read 600 MB a second and wrote 440, though reading back explains only half of that. Large values filled those queues in 0.3 s, and their readers then read the log from the disk. That cause is from reading the code. The leader's reads for late followers are another |
+| The flush takes a prior's place from the drain | Finding places fell from 26% to 15% of the flush's samples, in unlike runs |
+| The cache copies a value once, and fetches the slots of 64 puts together | Not measured |
 
 ## Upgrades
 
