@@ -1,7 +1,7 @@
 # What the leader's step costs, and why
 
 **Decided:** a key is loaded once, as words, and a counter stays a number from the run to the entry. Runs have fixed-width fields. The leader links its writes in groups, as a follower does, and uses the arrays of proposals again. Sequencing stays on one thread, and the log's format stays.
-**Still holds:** yes. The aim was a step of 3.3 µs on a slow host, and 1.5 µs less for a follower's `core`. **The step alone was not timed on such a host,** and is about 3.5 by subtraction. **The follower's aim was missed:** it lost about 0.3.
+**Still holds:** yes. The aim was a step of 3.3 µs on a slow host, and 1.5 µs less for a follower's `core`. **The step alone was not timed on such a host,** and is about 3.5 if the sockets take 2. **The follower's aim was missed:** it lost 0.2 to 0.3 by the replay, and nothing that showed on whole nodes.
 
 ## The problem
 
@@ -58,6 +58,12 @@ A run is now 915 bytes in place of 877, and still 282 when packed.
 | The follower's `core` with its relief | 3.92; 4.90; 3.89 | 4.39; 4.12; 3.94 |
 
 Only the second run before had no relief, like nearly all of those after, so like for like the gain is 1.1 µs, or a sixth. The follower's cores were 85 to 89% busy in every run, so **the follower now ends the rate.**
+
+## How it was checked
+
+Twenty bugs were planted one at a time in the links of the window, the slots, the runs' reader, the encoder, the batch's reader and the spare arrays. The unit tests missed five, and got a case for each.
+One of those would have been a wrong answer: a run that both read a counter and added to it was not checked against later writes. The simulator now overwrites a proposal's array when the leader gives it back.
+`drill rollback` on three crowded nodes undid 97,759 versions in 7 ms. Its other rounds were starved, and it was stopped before its verdict.
 
 ## What failed
 
