@@ -122,4 +122,5 @@ These are single pairs in turn on a 32-core machine, with seven nodes and 50,000
 - **Leads there:** a scan of an index opens a cursor in each of up to 64 layers, which is a tenth of the readers' time. Look-ups in RocksDB are 8% of the executors'.
 - **An operator's calls** took 81 µs against a member's 75, and 368 MB against 312, on one node at 20,000 a second in one pair on a busy machine. Flushing and compacting the audit trail are 5 of those µs.
 
-New seeds of `--vary` were not run.
+Two new seeds of `--vary`, 91731 and 40277, were profiled on one node at 9,000 a second, and no capacity was searched for. Neither shows one gap that is worth more than about 2% of the node.
+A quarter of the executors' time reads rows, of which RocksDB has 6 and 9 points. Two fifths of the readers' time scans indexes, half of that in RocksDB's iterators, and a third makes statements.

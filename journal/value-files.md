@@ -48,7 +48,7 @@ A pass over all rows would be cheaper still for each key. After an upgrade it wo
 
 ## Checks
 
-`ValueFilesModelTest` mixes rewrites, moves, pins, held views, crashes, copies and the change of format, and passed twelve seeds. Eight bugs were planted by hand, and it or `ValueFilesTest` caught each:
+`ValueFilesModelTest` mixes rewrites, moves, pins, held views, crashes, copies and the change of format, and passed twenty seeds. Eight bugs were planted by hand, and it or `ValueFilesTest` caught each:
 a stale place believed, a move that ignores a later write, a file dropped or a pointer not recorded while the history needs it, a snapshot that holds nothing, a table of moved rows left out, the cache asked before the buffers, and no room for a move.
 
 `bench aging` with five writes in six rewriting two values, on two nodes at 2,500 a second, turned its history over ten times in 120 s. It found no violation, and `disk_ratio` was 0.96.
