@@ -11,10 +11,10 @@ import java.util.function.LongSupplier;
  */
 final class DrainTurns {
   private static final long PERIOD_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long TURN_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long TURN_NANOS = Duration.ofMillis(4).toNanos();
 
   /** Each turn begins with cold caches, so a busy drain has longer turns and not more. */
-  private static final long LEAST_GAP_NANOS = Duration.ofMillis(8).toNanos();
+  private static final long LEAST_GAP_NANOS = Duration.ofMillis(14).toNanos();
 
   private final BooleanSupplier prepare;
   private final BooleanSupplier drain;

@@ -25,7 +25,7 @@ class DrainTurnsTest {
     runForASecond();
     runForASecond();
 
-    assertThat(Collections.max(turnMillis)).isBetween(1L, 3L);
+    assertThat(Collections.max(turnMillis)).isBetween(2L, 5L);
     assertThat(drains).isEqualTo(5);
   }
 

@@ -51,6 +51,13 @@ final class Prefetch {
   /** Fetches the newest few chunks of some rows, which have themselves been touched. */
   void chunksOf(MemorySegment memory, int[] addresses, int from, int to) {
     int count = to - from;
+    // The newest state is read first, and lies at the far end of its chunk.
+    for (int i = 0; i < count; i++) {
+      int row = addresses[from + i];
+      long head = memory.get(JAVA_LONG_UNALIGNED, row);
+      places[i] = row + (int) RowFormat.stateOffset(head, RowFormat.count(head) - 1);
+    }
+    touch(memory, places, 0, count, RowFormat.STATE_BYTES);
     System.arraycopy(addresses, from, rows, 0, count);
     System.arraycopy(addresses, from, places, 0, count);
     for (int round = 0; round < MOST_CHUNKS && count > 0; round++) {

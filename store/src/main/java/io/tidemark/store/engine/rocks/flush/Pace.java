@@ -14,7 +14,7 @@ final class Pace {
   static final int STEP_BYTES = 16 << 10;
 
   /** A shorter rest is not worth waking up from. */
-  private static final long LEAST_REST_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long LEAST_REST_NANOS = Duration.ofMillis(10).toNanos();
 
   private final CountDownLatch hurried = new CountDownLatch(1);
   private final long endNanos;

@@ -24,7 +24,7 @@ class PaceTest {
       longestTurn = Math.max(longestTurn, turn);
     }
 
-    assertThat(longestTurn).isLessThan(6);
+    assertThat(longestTurn).isLessThan(15);
     assertThat(Duration.ofNanos(nowNanos - startNanos))
         .isCloseTo(Duration.ofNanos(allowedNanos), Duration.ofMillis(500));
   }
