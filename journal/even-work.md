@@ -49,7 +49,14 @@ Four runs of 56 s changed between bursts and turns of 2 ms every 2.15 s. Two had
 | p99 | 14.9; 13.4; 12.2; 12.8 | 12.5; 13.3; 13.1; 12.0 |
 | p99 outside the collectors' cycles | 12.6; 11.7; 11.6; 11.2 | 11.7; 11.6; 11.8; 11.2 |
 
-Turns won three of the four.
+Turns won three of the four. But each begins with cold caches. So they now last 4 ms, **which was not timed on the rig.** These are µs in a replay at 90,000 a second, side by side on busy cores (family 26), once.
+
+| | One burst | Turns of 2 ms | Of 4 ms |
+| --- | --- | --- | --- |
+| The drain, with its helper | 2.76 | 3.09 | 2.87 |
+| Its median turn, ms | 32 | 2.3 | 3.6 |
+
+At 160,000 a second turns are no dearer than bursts, as the record needs no second thread: 2.55 against 2.68.
 
 ## Why a concurrent collection hurts
 

@@ -59,7 +59,7 @@ No setting suits both, and the mix would gain 0.1 µs at most. A first level tha
 
 ## The price
 
-- A buffer still ends after 10 s, so nothing changes below about 50,000 a second. At the peak, a start after a crash replays up to 20 s of the log, where it replayed 12. That was not timed.
+- A buffer still ends after 10 s, so nothing changes below about 50,000 a second. At the peak, a start after a crash replays up to 20 s of the log, where it replayed 12. A lone node that was killed with 770,000 transfers unflushed was ready after 8.2 s, against 6.8 s with none, in one run on busy cores. A flush ends within half a buffer, so the worst is about twice that many.
 - The budget stays. On a 32 GiB machine, the cache of blocks and the filters give up 512 MiB of their 3.4 GiB.
 
 ## Wrong guesses
