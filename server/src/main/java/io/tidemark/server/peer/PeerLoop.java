@@ -39,6 +39,9 @@ public final class PeerLoop {
   /** The most of a turn that goes to tasks from other threads. */
   private static final long TASKS_NANOS = 2_000_000;
 
+  /** A new leader's first samples of its load are from before the backlog has reached it. */
+  private static final int SAMPLES_OF_AN_ELECTION = 3;
+
   private final Thread thread;
   private final Thread relief;
   private final Supplier<OptionalInt> load;
@@ -46,6 +49,9 @@ public final class PeerLoop {
   private final Object turnLock = new Object();
   private volatile Duty duty = Duty.NONE;
   private volatile boolean woken;
+
+  /** Guarded by the turn's lock. */
+  private int samplesToSkip;
 
   private volatile boolean leading;
   private volatile Staffing staffing = Staffing.ALONE;
@@ -79,18 +85,27 @@ public final class PeerLoop {
     }
   }
 
+  /** Only the duty calls this. A new leader has a backlog, and takes all help at once. */
   public void setLeading(boolean leads) {
+    if (leads && !leading) {
+      samplesToSkip = SAMPLES_OF_AN_ELECTION;
+      staff(Staffing.RELIEVED);
+    }
     leading = leads;
   }
 
   /** Has another turn begin at once. It makes a system call only if the thread sleeps. */
   public void wake() {
     woken = true;
-    if (staffing == Staffing.RELIEVED) {
+    if (isRelieved()) {
       LockSupport.unpark(relief);
     } else if (!sockets.inEventLoop()) {
       sockets.wakeup();
     }
+  }
+
+  boolean isRelieved() {
+    return staffing == Staffing.RELIEVED;
   }
 
   IoEventLoop eventLoop() {
@@ -111,7 +126,7 @@ public final class PeerLoop {
   }
 
   private Thread dutyThread() {
-    return staffing == Staffing.RELIEVED ? relief : thread;
+    return isRelieved() ? relief : thread;
   }
 
   private void run() {
@@ -129,7 +144,7 @@ public final class PeerLoop {
     Scheduler.wakeOnTime();
     while (!sockets.isTerminated()) {
       long pauseNanos = takeTurn();
-      if (staffing != Staffing.RELIEVED || !woken) {
+      if (!isRelieved() || !woken) {
         LockSupport.parkNanos(pauseNanos);
       }
     }
@@ -150,9 +165,16 @@ public final class PeerLoop {
     }
   }
 
-  /** Only the thread that has the duty gives it away. The other then begins with a turn. */
   private void restaff(int busyPercent) {
-    Staffing next = staffing.next(busyPercent, leading);
+    if (samplesToSkip > 0) {
+      samplesToSkip--;
+    } else {
+      staff(staffing.next(busyPercent, leading));
+    }
+  }
+
+  /** Only the thread that has the duty gives it away. The other then begins with a turn. */
+  private void staff(Staffing next) {
     if (next != staffing) {
       staffing = next;
       wake();

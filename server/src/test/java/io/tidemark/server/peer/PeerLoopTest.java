@@ -55,6 +55,20 @@ class PeerLoopTest {
   }
 
   @Test
+  void aNewLeaderIsRelievedBeforeItIsBusyAndGoesBackIfNoBacklogComes() throws Exception {
+    var next = new CompletableFuture<Boolean>();
+    post(
+        () -> {
+          loop.setLeading(true);
+          next.complete(loop.isRelieved());
+        });
+    assertThat(next.get(60, SECONDS)).isTrue();
+
+    setBusy(false);
+    assertThat(threadOfTheDuty()).isEqualTo("core");
+  }
+
+  @Test
   void aDutyThatChangesThreadMissesNoWakeUpAndNeverRunsTwiceAtOnce() throws Exception {
     for (int i = 0; i < 2000; i++) {
       busy.set(i % 2 == 0);
