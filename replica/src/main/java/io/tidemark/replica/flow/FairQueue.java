@@ -3,6 +3,7 @@ package io.tidemark.replica.flow;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
@@ -94,15 +95,21 @@ public final class FairQueue<K, T> {
         earliestArrival = arrival.applyAsLong(first);
       }
     }
-    if (earliest == null) {
-      return null;
-    }
-    earliest.turnsOwed = 0;
-    if (earliest.items.size() == 1) {
-      turns.remove(earliest);
+    return earliest == null ? null : takeOutOfTurn(earliest);
+  }
+
+  /** Takes the owner's oldest item, which must exist, whoever's turn it is. */
+  public T take(K owner) {
+    return takeOutOfTurn(Objects.requireNonNull(lines.get(owner)));
+  }
+
+  private T takeOutOfTurn(Line<K, T> line) {
+    line.turnsOwed = 0;
+    if (line.items.size() == 1) {
+      turns.remove(line);
     }
     size--;
-    return earliest.items.removeFirst();
+    return line.items.removeFirst();
   }
 
   /**

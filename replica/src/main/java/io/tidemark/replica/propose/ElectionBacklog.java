@@ -27,7 +27,6 @@ final class ElectionBacklog {
 
   private long waitedNanos;
   private boolean hasHadLeader;
-  private boolean waitsForLeader;
   private long electedNanos = Long.MIN_VALUE / 2;
   private volatile boolean on;
 
@@ -71,11 +70,5 @@ final class ElectionBacklog {
     boolean stands = waitedNanos > WriteQueue.LATE_NANOS;
     boolean goesOn = on && sinceNanos < (stands ? LONGEST_NANOS : SHORTEST_NANOS);
     on = isLost || goesOn;
-    waitsForLeader = isLost || (goesOn && queue.lacksCredit());
-  }
-
-  /** Whether the leader holds the writes up, so that clients would do no better on another node. */
-  boolean waitsForLeader() {
-    return waitsForLeader;
   }
 }

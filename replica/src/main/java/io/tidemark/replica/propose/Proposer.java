@@ -421,7 +421,8 @@ public final class Proposer implements WriteFlow {
     giveUpIfDue();
     writeQueue.noteLate(nowNanos);
     electionBacklog.update(contact, writeQueue);
-    saturated = !electionBacklog.waitsForLeader() && writeQueue.hasLateStart(nowNanos);
+    // Clients hold their writes back from a full node, and those would lose their places.
+    saturated = !electionBacklog.isOn() && writeQueue.hasLateStart(nowNanos);
     commitWaits = writeQueue.commitWaits();
     gathering =
         Gathering.of(writeQueue.leastCommitNanos(), contact.spacingNanos(), host.loadPercent());

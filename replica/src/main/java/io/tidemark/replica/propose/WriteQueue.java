@@ -46,6 +46,9 @@ final class WriteQueue {
   /** Longer than a change of leader takes, so that only an overload makes a write this late. */
   private static final long VERY_LATE_NANOS = 1_000_000_000;
 
+  /** In an election's backlog, writes that came so close together are equally old. */
+  private static final long SAME_ARRIVAL_NANOS = 20_000_000;
+
   /** An identity is alone once no other has started a write for this long. */
   private static final long ALONE_NANOS = 1_000_000_000;
 
@@ -73,6 +76,7 @@ final class WriteQueue {
 
   private long nowNanos;
   private @Nullable Share lastStarter;
+  private long earliestNanos;
   private long sharedUntilNanos = Long.MIN_VALUE;
   private final LeastDelay leastCommit = new LeastDelay();
 
@@ -146,10 +150,7 @@ final class WriteQueue {
   @Nullable Submission start(long now) {
     nowNanos = now;
     while (!lacksCredit()) {
-      Submission next =
-          electionBacklog.isOn()
-              ? queue.pollEarliest(write -> write.submittedNanos, mayLeave)
-              : queue.poll(mayLeave);
+      Submission next = electionBacklog.isOn() ? pollByArrival() : queue.poll(mayLeave);
       if (next == null) {
         return null;
       }
@@ -175,6 +176,19 @@ final class WriteQueue {
       return next;
     }
     return null;
+  }
+
+  /** Finding the earliest write visits every identity, so its successors of a moment follow it. */
+  private @Nullable Submission pollByArrival() {
+    Submission next = lastStarter == null ? null : queue.peek(lastStarter);
+    if (next != null
+        && next.submittedNanos - earliestNanos < SAME_ARRIVAL_NANOS
+        && mayLeave(next.share, next)) {
+      return queue.take(next.share);
+    }
+    next = queue.pollEarliest(write -> write.submittedNanos, mayLeave);
+    earliestNanos = next == null ? earliestNanos : next.submittedNanos;
+    return next;
   }
 
   /** Charges a run's time to its identity. */

@@ -220,6 +220,22 @@ class WritePathTest {
   }
 
   @Test
+  void aNodeThatWorksOffAnElectionsBacklogDoesNotCallItselfFull() {
+    var s = new Scenario(3);
+    Machine lost = s.leader();
+    Machine survivor = follower(s);
+    survivor.slowRuns(World.MS);
+    lost.kill();
+    s.await("it to be missed", () -> survivor.running().replicaStatus().leader() == null);
+    List<Attempt> backlog = write(s, survivor, 2000, false, Kind.PLAIN);
+    Proposer proposer = survivor.running().service().proposer();
+
+    s.await("the backlog's end", () -> proposer.isSaturated() || backlog.getLast().over());
+
+    assertThat(backlog.getLast().over()).isTrue();
+  }
+
+  @Test
   void identitiesTakeTurnsAgainOnceAnElectionsBacklogIsGone() {
     var s = new Scenario(3);
     Machine lost = s.leader();
