@@ -99,6 +99,11 @@ public final class Health {
     return pauses.usualShare();
   }
 
+  /** The same, or the present share once a starvation has outlasted a bad moment. */
+  public double lastingPausedShare() {
+    return pauses.lastingShare(updatedAt);
+  }
+
   /** About what repeated pauses of the process add to each of its answers. */
   public long pauseDelayNanos() {
     return pauses.delayNanos(updatedAt);

@@ -21,6 +21,8 @@ final class Pauses {
   private long updatedAt = NEVER;
   private double share;
   private double usualShare;
+  private long unhinderedAt = NEVER;
+  private long lastingAt = NEVER;
   private long hinderedAt = NEVER;
   private long starvedAt = NEVER;
 
@@ -34,6 +36,8 @@ final class Pauses {
       long newNanos = Math.min(pausedNanos - seenNanos, timing.heartbeat());
       share = averaged(share, newNanos, now, 4 * timing.heartbeat());
       usualShare = averaged(usualShare, newNanos, now, timing.pauseMemory());
+      unhinderedAt = share > HINDERED ? unhinderedAt : now;
+      lastingAt = share > STARVED && now - unhinderedAt > timing.lease() ? now : lastingAt;
       hinderedAt = share > HINDERED ? now : hinderedAt;
       starvedAt = share > STARVED ? now : starvedAt;
       updatedAt = now;
@@ -49,6 +53,11 @@ final class Pauses {
   /** The share of the last seconds, which tells a bad machine from a bad moment. */
   double usualShare() {
     return Math.min(usualShare, 1);
+  }
+
+  /** The same, or the present share once that has lasted as long as a hand-over takes. */
+  double lastingShare(long now) {
+    return Math.max(usualShare(), now - lastingAt < timing.poll() ? share : 0);
   }
 
   boolean hinder(long now) {

@@ -266,7 +266,8 @@ public final class LeaderTransfer {
    */
   private boolean isClearlySteadier(Contact other, long now) {
     double farther = (double) (other.distance(now) - roster.distance(now)) / timing.lease();
-    return health.pausedShare() > STEADIER_TIMES * other.pausedShare() + Math.max(0, farther);
+    return health.lastingPausedShare()
+        > STEADIER_TIMES * other.pausedShare() + Math.max(0, farther);
   }
 
   /**

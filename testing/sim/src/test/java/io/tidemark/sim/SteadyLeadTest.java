@@ -66,6 +66,23 @@ class SteadyLeadTest {
     assertThat(s.leaderAmong(s.allBut(old))).isIn(s.region("east"));
   }
 
+  @Test
+  void aStarvedLeaderLeavesWithinASecondThoughEveryHostIsShaky() {
+    Scenario s = settled(Profile.reference(7));
+    Machine old = s.leader();
+    for (int i = 0; i < 150; i++) {
+      for (Machine shaky : s.allBut(old)) {
+        pauseAt(s, shaky, 100 * i, 12);
+      }
+    }
+    s.run(ofSeconds(8));
+
+    s.ration(old);
+
+    assertThat(s.await("a successor", () -> s.allBut(old).stream().anyMatch(Scenario::inOffice)))
+        .isLessThan(ofSeconds(1));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aLeaderOnAShakyHostLeavesOnlyForASteadyNeighbour(boolean neighboursAreShaky) {
