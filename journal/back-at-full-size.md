@@ -1,7 +1,7 @@
 # Coming back at 300 million keys
 
 **Decided:** The leader reads a lagging follower's log ahead of sending it. A node fills its hot cache and rebuilds its index on several threads, and warns clients off while the cache fills.
-**Still holds:** Yes. None of it had run on separate machines when this was written.
+**Still holds:** Yes. The catching up had not run on separate machines when this was written.
 
 ## The problem
 
@@ -65,6 +65,14 @@ Every node's tree took 0.4 cores for the first three minutes of the next peak. I
 Reading the books took one thread of one node 60 s. The load now reads six ranges at once, which took 30 s on the three cores that it shared with the node.
 
 The import itself was left at about 220,000 accounts a second on seven machines. A run of over 32 KiB is made on the leader, whose executors spend 30% of their time in proving with RocksDB's filters that each account is new.
+
+## A distant bucket
+
+In a second run on seven machines the archive fell 69 s behind at the peak. Its writer was 20 ms from the bucket, and was also uploading a copy of the state.
+A round of four chunks, or 135,000 transactions, took 3 to 6 s, while half of the bucket's cores were idle. A round cuts its chunks, stores each and then its twin, and reads both back, one stage after another.
+
+A round now has up to eight chunks, if the heap allows. That can at most double the 35,000 a second, **so such a writer still falls behind at the peak,** and it has not been measured. The cure is to store the next chunks while the last are read back.
+A node of 0.4.0 that has just joined checks only the last four chunks before its own log, so it leaves a bad write among the other four to the scrub.
 
 ## What a transaction costs at this size
 
