@@ -1,7 +1,7 @@
 # Coming back at 300 million keys
 
 **Decided:** The leader reads a lagging follower's log ahead of sending it. A node fills its hot cache and rebuilds its index on several threads, and warns clients off while the cache fills.
-**Still holds:** Yes. The catching up had not run on separate machines when this was written.
+**Still holds:** Yes. A restarted follower now catches up at the peak. An empty replica did not.
 
 ## The problem
 
@@ -65,6 +65,19 @@ Every node's tree took 0.4 cores for the first three minutes of the next peak. I
 Reading the books took one thread of one node 60 s. The load now reads six ranges at once, which took 30 s on the three cores that it shared with the node.
 
 The import itself was left at about 220,000 accounts a second on seven machines. A run of over 32 KiB is made on the leader, whose executors spend 30% of their time in proving with RocksDB's filters that each account is new.
+
+## On seven machines
+
+One run with these changes, at 90,000 a second. It ended early, when the disks filled.
+
+| | Before | After |
+| --- | --- | --- |
+| A restarted follower is healthy | Not within 150 s | 25 s after its start. Its cache was full after 53 s. The drill did not report the p99 |
+| Reading the books | 85 s | About 30 s, inferred from when the load began |
+| An empty replica | | **Still behind 110 s after it had the state** |
+
+The copy of 13.6 GB took 107 s. The log then arrived at about 190,000 a second, but the replica applied only 70,000 to 120,000, with its window full.
+Its cores were busy with the survey, compaction, the compiler, the index and the tree, and its flushing thread waited for a core as long as it ran. The next thing to try is to hold the survey, the index and the tree back until the node has caught up.
 
 ## A distant bucket
 
