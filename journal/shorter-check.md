@@ -37,7 +37,7 @@ That is 780 s of 32 cores, though a saturated machine inflates such figures. No 
 ## Why eight clusters stay
 
 With 12 on an otherwise quiet machine, the load was 110 to 130, each class took about a third longer, and the whole was no quicker. `DamagedRecordIT` ran out of time there, waiting for its archive to take 280 MB.
-At a load of over 200, so did `LogArchiveIT`, and `ProceduresIT` lost a second node to its runaway call, which was not traced.
+At a load of over 200, so did `LogArchiveIT`, and `ProceduresIT` [lost a second node](bugs/resent-call-kills-two-nodes.md) to its runaway call.
 
 In that run the shared caches also vanished halfway. The guess was that the outside check calls the checkout's launcher, which has the same jars and another checksum, and so took them for stale. Only plain calls of `tidemark` get them now. But they vanished again, and [the cause was another](bugs/start-caches-go-stale-by-themselves.md).
 
