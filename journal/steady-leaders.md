@@ -37,6 +37,7 @@ Each member tells the others its paused share of the last four seconds. A node o
 
 - A leader that is kept from running leaves only for a member with under a third of its own share. A farther member must be steadier still, by 0.05 for the next region on the reference links.
   Beside calm machines that costs a starved leader nothing, since 0.1 s of pauses is a share of 0.025.
+- Once a starvation has lasted 0.4 s, which is about what a hand-over costs, its own share counts in place of the four seconds'. The first version lacked this, and kept a starved leader for 3 s beside hosts with a share of 0.12.
 - A share adds 40 ms times itself to a member's distance. That orders neighbours, and puts only a member that loses half of its time behind the next region.
 - A leader with a share over 0.08 for 2 s goes to such a neighbour. No leader goes to a nearer region's member with that share, unless its own is higher.
 
