@@ -10,6 +10,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
@@ -293,6 +294,65 @@ class MosaicTest {
       Trees.delete(temp.resolve("links1"));
       Trees.delete(temp.resolve("whole"));
     }
+  }
+
+  @Test
+  void theLogStandsInForATableWhoseReplacedValuesAreStillKept() throws Exception {
+    assertLogStandsInForNewestLargeTable(rewriteLargeValues(Duration.ofHours(1)));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "The log cannot replace a table once the large values that it replaced have expired",
+      failsWith = "can be read nowhere")
+  void theLogStandsInForATableWhoseReplacedValuesHaveExpired() throws Exception {
+    assertLogStandsInForNewestLargeTable(rewriteLargeValues(Duration.ZERO));
+  }
+
+  @Test
+  @KnownIssue(
+      value = "The log cannot replace a damaged file of large values",
+      failsWith = "the state before the damaged file")
+  void theLogStandsInForTheNewestFileOfValues() throws Exception {
+    Rig rig = rewriteLargeValues(Duration.ofHours(1));
+    Path newest = files("ahead", ".blob").getLast();
+    Files.write(newest, new byte[(int) Files.size(newest)]);
+
+    try (RewoundState rewound = rewound("ahead", 1).orElse(null)) {
+      assertThat(rewound).as("the state before the damaged file").isNotNull();
+      assertWholeFrom(rewound.reach().least(), rig, rewound);
+    }
+  }
+
+  private void assertLogStandsInForNewestLargeTable(Rig rig) throws Exception {
+    Files.delete(byAge(tables("ahead", Column.LARGE)).getLast());
+
+    try (RewoundState rewound = rewound("ahead", 1).orElseThrow()) {
+      assertWholeFrom(rewound.reach().least(), rig, rewound);
+    }
+  }
+
+  /** Three times, each with a flush of its own. */
+  private Rig rewriteLargeValues(Duration history) {
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST.withHistory(history, 1 << 30));
+    try (rig) {
+      for (int version = 0; version < 3; version++) {
+        log.add(
+            rig.prepare(
+                writer -> {
+                  for (int key = 0; key < 120; key++) {
+                    writer.write(Rig.key(Rig.SPACES.get(2), "k" + key), noise(50_000));
+                  }
+                }));
+        rig.engine.apply(List.of(log.getLast()));
+        rig.engine.flush();
+      }
+      for (int round = 0; round < 3; round++) {
+        rig.pass(Duration.ofSeconds(1));
+        rig.engine.state().collector().finish();
+      }
+    }
+    return rig;
   }
 
   private static void joinTheNewest(ColumnFiles files) {
