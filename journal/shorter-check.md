@@ -84,7 +84,7 @@ Those commands use the cache but never have it made, since a restore runs as roo
 ## What is left
 
 The guess that the tests mostly wait was half right. The long classes do: `ArchiveOwnerIT` now takes 251 processor seconds in 440 s, `DamagedRecordIT` 119 in 180, and `LogArchiveIT` 422 in 563. The short ones, which mostly start nodes and commands, take 1.5 cores or more.
-So the changes above free cores, and hardly shorten a class. The check's time is still the sum of the classes over the number of clusters, and 12 clusters are worth another try.
+So the changes above free cores, and hardly shorten a class. The check's time is still the sum of the classes over the number of clusters, so more clusters should now pay. With 12, all 88 classes passed once, in about 15 minutes beside other work at a load of over 100. That has not been timed on a quiet machine.
 
 - **A node's start** costs 5 to 6 s. A quarter is the first compiler. Armeria spends 5% on generating JSON code that is never used, in a static initialiser that no option avoids.
 - **An idle node** takes a tenth of a core in its first minute, so a minute of waiting costs as much as a start. Its threads wake about 1,000 times a second with cold caches. `core` has over a third of that time, and the rest is flat: the chores, the watcher of calls and its saver have about 5% each.
