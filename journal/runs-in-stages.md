@@ -35,6 +35,20 @@ The rig at 90,000 a second, three runs with about 5 s of each variant. Pairs are
 
 The rule goes by the rate and not by the thread's busy time, which cannot be seen once the loops are apart. It begins at 18,000 writes a second and 60% of the cores, and ends at 14,000 or 75%. So a follower of a cluster at 40,000 a second keeps its beat, and gets no dearer.
 
+### As built
+
+Three later runs had about 9 s of each variant, and that day's changes to the other stages. The host withheld up to 3%.
+
+| Variant | First run | Second | Third | The port; the executors, % of a core, in the third |
+| --- | --- | --- | --- | --- |
+| The beat | 4.9; 22 | 5.7; 17 | 4.8; 17 | 60; 41 |
+| No beat, and a proposal for each of the leader's spacings | 4.7; 24 | 5.6; 17 | 4.4; 13 | 81; 45 |
+| **No beat, and a rest of 0.25 ms** | **4.4; 12** | **5.4; 17** | **4.2; 13** | 81; 47 |
+| No beat and no rest | 5.1; 20 | 5.2; 16 | 4.3; 15 | 85; 51 |
+
+So dropping the beat gained only 0.1 to 0.3 ms this time, and the shorter rest 0.2 to 0.3 more. Over all six runs the median was lower without the beat in each. The p99 was lower in five, twice by less than like variants differ.
+A node with cores to spare now sends up to two proposals for each spacing, as its beat did. At the rig's spacing that should be the third row, but it was not timed in that form.
+
 ## Each change to the cost
 
 | Change | Gain by itself |
@@ -48,6 +62,13 @@ The rule goes by the rate and not by the thread's busy time, which cannot be see
 | All of the above | One node, one pair: the executors from 3.9 to 3.3 times the drain, and the port from 4.8 to 4.3 |
 | A get's keys are prefetched together, and use the catalog's tables | With up to 20 keys: 17.5% of the port to 14.3% |
 | An event whose record has none of the node's names is not scanned for them | Not timed. The scan had been 10% of `feed` and `tail` |
+
+**The rig did not confirm these.** At 175,000 a second, variants of 7 s each took turns in three runs. The host withheld a tenth of the time in two, whose backlogs ran across the variants.
+In the third the executors took 70% of a core without the stages, 70% with the thorough level, and 67 to 71% in the four variants that had both changes. So each gain is there at most a few percent.
+A stretch that is whole at 85% could not be told from one at 95%, since that follower was only 74% busy. It rests on the port's cost at each stretch, and on steps that fail at 82 to 86%.
+That run took 21.1 µs on the follower, of which the executors 3.9 and the port 4.7, with an excess of 8.9; 29 ms.
+
+Batches three times as long, and a second executor only after 6 ms, were among those four variants. Neither showed a gain. Nor did Netty's pooled allocator on one node.
 
 ## What failed
 

@@ -41,6 +41,9 @@ final class Dispatcher {
   /** Whether writes have waited for each other before they come. Any thread may set it. */
   volatile boolean arriveGathered;
 
+  /** Whether the node can afford two proposals for each entry, as a short beat sends. */
+  boolean hasCoresToSpare;
+
   Dispatcher(
       Proposer.Host host,
       Runnable startExecutor,
@@ -82,7 +85,7 @@ final class Dispatcher {
     inflight.sendOpen();
     if (rests) {
       // The runs since the last rest count toward the spacing.
-      long spacing = contact.spacingNanos();
+      long spacing = contact.spacingNanos() / (hasCoresToSpare ? 2 : 1);
       runner.restEndNanos =
           Math.max(runner.restEndNanos + spacing, contact.nowNanos() + Proposer.SPACING_NANOS);
       return Runner.Step.REST;

@@ -426,6 +426,7 @@ public final class Proposer implements WriteFlow {
     commitWaits = writeQueue.commitWaits();
     gathering =
         Gathering.of(writeQueue.leastCommitNanos(), contact.spacingNanos(), host.loadPercent());
+    dispatcher.hasCoresToSpare = gathering.sparePercent() > 0;
     inflight.askAgainIfDue();
     replica.consensus().setProposalsQueue(inflight.isQueuedOnTheLink());
     gates.sample(
