@@ -28,7 +28,7 @@ Only the last was built.
 - It leaves to RocksDB every compaction that the engine asks for, any into level 0, more than 64 runs, blocks over 256 KiB, deleted ranges, and files of 0.1.0.
 - It is on only for the one release of RocksDB whose protocol was read. After an upgrade of the library, `TableMergesTest` fails until somebody has read it again.
 
-`TableMergesTest` compares every snapshot with a map through merges of many levels, also of tables that RocksDB has written. The engine's tests that use its `Rig` run with it on.
+`TableMergesTest` compares every snapshot with a map through merges of many levels, also of tables that RocksDB has written. The engine's tests that use its `Rig` run with it on, and those of the model, racing readers and upkeep also without it.
 Six bugs were planted in turn, and it caught five: snapshots ignored, or off by one; deletes dropped above the last level; an ingested file's sequence number ignored; and no checksum. It missed a block that ends within a key's rows, presumably since RocksDB's readers go on into the next block.
 
 ## The gain

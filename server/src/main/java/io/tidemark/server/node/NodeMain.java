@@ -45,7 +45,7 @@ public final class NodeMain {
     Runtime.getRuntime().addShutdownHook(hook);
     try {
       NodeListener.enable();
-      CompactionHook.enable();
+      CompactionHook.setEnabled(true);
       Node node = Node.start(configFile);
       started.set(node);
       return node;

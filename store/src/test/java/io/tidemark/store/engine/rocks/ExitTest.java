@@ -57,7 +57,7 @@ class ExitTest {
     private Merging() {}
 
     public static void main(String[] arguments) {
-      CompactionHook.enable();
+      CompactionHook.setEnabled(true);
       var offered = new CountDownLatch(1);
       try (var database =
           new Database(new StateFolder(Path.of(arguments[0], "state")).prepare(), 64 << 20)) {

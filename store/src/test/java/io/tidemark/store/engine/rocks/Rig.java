@@ -42,10 +42,6 @@ public final class Rig implements AutoCloseable {
           new Space(Family.LARGE, "details"),
           new Space(Family.APPEND, "payments"));
 
-  static {
-    CompactionHook.enable(); // As a node does.
-  }
-
   public final MemoryEngine model = new MemoryEngine();
   public final Path folder;
   public final EngineOptions options;
@@ -76,7 +72,7 @@ public final class Rig implements AutoCloseable {
     this.engine = open();
   }
 
-  /** One whose large values lie in RocksDB's own files, as they do until an upgrade has ended. */
+  /** One like an embedded store's: RocksDB has its large values, and makes all its compactions. */
   public static Rig inEarlierFormat(Path folder, EngineOptions options) {
     return new Rig(folder, options, Shortcut.ALL, false);
   }
@@ -101,17 +97,22 @@ public final class Rig implements AutoCloseable {
   }
 
   RocksEngine open() {
-    var opened =
-        new RocksEngine(
-            new StateFolder(folder),
-            options,
-            () -> Instant.ofEpochMilli(nowMillis),
-            () -> freeBytes,
-            shortcuts);
-    if (isNewestFormat) {
-      opened.useNewestFormat();
+    CompactionHook.setEnabled(isNewestFormat);
+    try {
+      var opened =
+          new RocksEngine(
+              new StateFolder(folder),
+              options,
+              () -> Instant.ofEpochMilli(nowMillis),
+              () -> freeBytes,
+              shortcuts);
+      if (isNewestFormat) {
+        opened.useNewestFormat();
+      }
+      return opened;
+    } finally {
+      CompactionHook.setEnabled(false);
     }
-    return opened;
   }
 
   void useNewestFormat() {

@@ -17,6 +17,7 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -35,22 +36,28 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class UpkeepTest {
   private static final Space DETAILS = Rig.SPACES.get(2);
   private static final Space PAYMENTS = Rig.SPACES.get(3);
   private static final int VALUE_BYTES = 100_000;
 
+  @Parameter boolean isAsOnANode;
   @TempDir Path temp;
   private final Random random = new Random(1);
   private Rig rig;
 
   @BeforeEach
   void open() {
-    rig = new Rig(temp, Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
+    rig =
+        new Rig(temp, Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30), Shortcut.ALL, isAsOnANode);
   }
 
   @AfterEach

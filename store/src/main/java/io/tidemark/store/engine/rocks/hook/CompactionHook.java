@@ -92,8 +92,8 @@ public final class CompactionHook implements AutoCloseable {
    * skipped. It waits for RocksDB's threads, and one that has called Java cannot end once the JVM
    * has stopped.
    */
-  public static void enable() {
-    enabled = true;
+  public static void setEnabled(boolean isOn) {
+    enabled = isOn;
   }
 
   public void offerTo(Worker worker) {

@@ -55,13 +55,14 @@ class TableMergesTest {
 
   @BeforeEach
   void open() {
-    CompactionHook.enable();
+    CompactionHook.setEnabled(true);
     database = new Database(temp.resolve("db"), EngineOptions.LEAST_MEMORY_BYTES);
     merges = TableMerges.start(database);
   }
 
   @AfterEach
   void close() {
+    CompactionHook.setEnabled(false);
     database.close();
   }
 
