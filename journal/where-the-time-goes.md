@@ -79,3 +79,7 @@ I had guessed that spinning would spare the wake-ups. It only used up the machin
 - Fewer hand-offs between threads on a write's path, since each is a wait for the host.
 - Less work after the commit, which is 8 to 12 µs a transaction on every node, and as much as all the rest.
 - Catching up, the feeds' tail, the tree during an import, and reading the books on more than one thread.
+
+## The second run's questions
+
+Do the mends of what broke hold at the full size? Does the drill then pass, and what do the cheaper step, executors and drain gain beside release 0.4.0?
