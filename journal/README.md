@@ -50,6 +50,9 @@ Within each subject, the pages that describe the present design come first.
 | [What other traffic costs](other-traffic.md) | Jars and `bulk` cost what the common path does, and `kv` is bound by the disk |
 | [Beats that follow the load](stretched-beats.md) | A write waits for eight others, and for up to 8 ms on a node that is short of cores |
 | [From a proposal to its commit, at the peak](commit-path.md) | Each millisecond at the peak. The packer takes large entries, and a commit is told first |
+| [Where the time goes, on seven machines](where-the-time-goes.md) | Each phase beside its limit at 300 million keys. The machines mostly wait for their hosts |
+| [What the leader's step costs, and why](step-cost.md) | Keys as words and counters as numbers. Sequencing stays on one thread |
+| [What a follower spends on its banks, and the wait that it adds](runs-in-stages.md) | Batches are scanned in stages, and a node with room has no beat |
 | [The rewritten write path on seven machines](peak-on-seven-machines.md) | On noisy machines at 90,000 a second, waits were longer than those of 0.2.0, and no processor time was saved |
 | [One write path](one-write-path.md) | Every node proposes whole batches under credit from the leader, inside the simulator |
 | [One flat form](flat-form.md) | Every run is validated where its bytes lie, by one validator |
@@ -98,6 +101,9 @@ Within each subject, the pages that describe the present design come first.
 | [An election's backlog, again](election-backlog.md) | Logs are levelled before the vote, and the backlog is served in order of arrival |
 | [Slow leaders and starved nodes](slow-leaders.md) | A slow leader drains and hands over, and a starved node allows for its own pauses |
 | [Moving the work](moving-the-work.md) | An operator's preference steers hand-overs, and a failover is made of steps that already exist |
+| [Leaders on hosts that withhold time](steady-leaders.md) | Members compare their pauses over four seconds |
+| [Recovery from a silent leader, by tenths of a second](recovery-by-tenths.md) | Each tenth of a second after a lost leader |
+| [An overload's fairness, and what non-voters take on](overload-and-non-voters.md) | What an overloaded follower commits, and what non-voters add |
 | [Sharing a region's clients by headroom](headroom.md) | A leader counts as being as busy as its sequencer |
 | [Admission](admission.md) | A lane for each identity, and a flooder is held back before it is refused |
 | [A backlog's test that held by its seed](backlog-seeds.md) | A node with a full window starts no run, and a routine heartbeat delays no watermark |
@@ -122,6 +128,11 @@ Within each subject, the pages that describe the present design come first.
 | [Record rows stay in their batches, and a request ID is looked up once](rows-in-their-batches.md) | The window lists where record rows lie, and request IDs stay where they were |
 | [Larger write buffers, and a larger first level in a rush](write-buffer-size.md) | Buffers of 512 MiB, and what compaction costs in a steady state |
 | [400 GB on one node](four-hundred-gigabytes.md) | One node loads, restarts, audits and digests the brief's values |
+| [Files of values](value-files.md) | A large value is written once, and the history points to it |
+| [Compactions of short rows, made in Java](own-merges.md) | A node merges tables of short rows itself, through RocksDB's compaction service |
+| [The work after the commit, in short turns](even-work.md) | The drain and the flush work in short turns. Why a concurrent collection hurts |
+| [What the work after the commit costs now](engine-cost.md) | The indexer, the tree and the archive, each beside its floor |
+| [Coming back at 300 million keys](back-at-full-size.md) | Catching up, filling the caches and rebuilding the index at that size |
 | [Bounds in bytes](bounds-in-bytes.md) | A step, queue or cache that holds things whose size a user chooses is bounded by their bytes |
 | [The two-tier store](two-tier-store.md) | Uncommitted state stays in memory, so a rollback never touches the engine |
 | [The window](window.md) | Version chains in append-only generations, rather than an immutable tree |
@@ -149,6 +160,7 @@ Within each subject, the pages that describe the present design come first.
 | Page | Decision |
 | --- | --- |
 | [Feeds that have fallen behind](late-feeds.md) | Late feeds have threads of their own, and share what they read |
+| [A long tail for the feeds](long-tail.md) | Spans are arrays, so the tail holds seconds |
 | [The record](periods.md) | Appended rows lie in segments that are never merged, and retire in whole files, leaving a hash and totals |
 | [The record's files](record-files.md) | Rows are appended to files that are equal on every replica, repaired alone and archived once. That saves only 0.9 µs |
 | [The record, written once](record-written-once.md) | Files of the leader's packed bytes were not built, since the whole record costs 1.4 µs |
@@ -281,3 +293,4 @@ Within each subject, the pages that describe the present design come first.
 | [Changed checks, a ninth review](reviews/review-of-changed-checks-ninth.md) | The same for the first changes of 0.5.0, and what the assumptions lost or claim wrongly |
 | [Changed checks, a tenth review](reviews/review-of-changed-checks-tenth.md) | The same for the gateway's examples, the look-up of old payments, pins, the chains and the digest's deadline |
 | [Changed checks, an eleventh review](reviews/review-of-changed-checks-eleventh.md) | The same for the client's choice of node, second copies and the window |
+| [Changed checks, a twelfth review](reviews/review-of-changed-checks-twelfth.md) | The same for the beat, the links' metrics and the simulator's inquiries |

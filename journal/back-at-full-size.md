@@ -84,8 +84,8 @@ Its cores were busy with the survey, compaction, the compiler, the index and the
 In a second run on seven machines the archive fell 69 s behind at the peak. Its writer was 20 ms from the bucket, and was also uploading a copy of the state.
 A round of four chunks, or 135,000 transactions, took 3 to 6 s, while half of the bucket's cores were idle. A round cuts its chunks, stores each and then its twin, and reads both back, one stage after another.
 
-A round now has up to eight chunks, if the heap allows. That can at most double the 35,000 a second, **so such a writer still falls behind at the peak,** and it has not been measured. The cure is to store the next chunks while the last are read back.
-A node of 0.4.0 that has just joined checks only the last four chunks before its own log, so it leaves a bad write among the other four to the scrub.
+Rounds of eight chunks were tried and taken back unmeasured. They could at most double the 35,000 a second, and a node of 0.4.0 that has just joined checks only the last four chunks before its own log.
+**So such a writer still falls behind at the peak,** also with no copy under way. The cure is to store the next chunks while the last are read back.
 
 ## What a transaction costs at this size
 

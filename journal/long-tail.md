@@ -29,3 +29,5 @@ Only the newest four spans keep their events' JSON for other readers, as that is
 ## The gain
 
 With 180 live feeds on one node at 12,000 a second, `feed` and `tail` took 10.7 µs a transaction before and after, in one pair on busy cores. So being live costs no more.
+
+In the second run on seven machines, no node's threads for late feeds reached 2% of a core, and events were 84 ms late at p99, against 2,089. The nodes had more room by then too, so that is not this change's gain alone.

@@ -79,6 +79,7 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | Late feeds get threads of their own, and the rearmost every other turn | 40 scattered feeds are live after 12.5 s, from 22 | Kept | [late-feeds](late-feeds.md) |
 | Late feeds whose spans are decoded go first | 12.5 to 2.8 s | Kept | [late-feeds](late-feeds.md) |
 | Check an event's names with the quick scanner | From twice the writing of its JSON to 0.6 times | Kept | [late-feeds](late-feeds.md) |
+| Spans as arrays, and a tail of 128 MiB | On seven machines, with other changes: events' p99 2,089 to 84 ms | Kept | [long-tail](long-tail.md) |
 
 ## Executors
 
@@ -119,6 +120,14 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | A second executor after 0.3 ms | None | Dropped | [stretched-beats](stretched-beats.md) |
 | Slots of counters on the leader, and their tags on every node | The rig's executors 6.9-7.2 to 4.4-5.9 µs. The sequencer 6% dearer | Kept | [unfetched-counters](unfetched-counters.md) |
 | Fetch counters for a whole batch of runs | About 0.6 µs at any size, by the profile | Not built | [unfetched-counters](unfetched-counters.md) |
+| No beat for a dense stream on a roomy node | Rig at 90,000: excess p50 0.5-0.9 ms less; p99 26, 19, 14 to 15, 15, 13.5; a quarter of a core more | Kept | [runs-in-stages](runs-in-stages.md) |
+| A beat of 0.16 or 0.06 ms | 0 to 0.7 ms of the median, none of the p99 | Dropped | [runs-in-stages](runs-in-stages.md) |
+| Runs on the client port's own thread | Worse with the beat (p50 6.5-9.8); without it, no better than executors that never rest | Dropped | [runs-in-stages](runs-in-stages.md) |
+| Scan a batch in stages, prefetch its IDs, ask a write once | 9% of the executors | Kept | [runs-in-stages](runs-in-stages.md) |
+| Heads by identity, one array of waits, known names | About 4% of the port | Kept | [runs-in-stages](runs-in-stages.md) |
+| Prefetch a get's keys | 17.5% to 14.3% of the port with up to 20 keys | Kept | [runs-in-stages](runs-in-stages.md) |
+| Batches go on while an executor is preempted | Single runs 50% to 3%, no time | Dropped | [runs-in-stages](runs-in-stages.md) |
+| Netty's pooled allocator; no checks of access | None | Dropped | [runs-in-stages](runs-in-stages.md) |
 
 ## Sequencer
 
@@ -157,6 +166,15 @@ This includes lost races and their reruns.
 | Copy and compare the window's short keys by words | The sequencer 2.40 to 2.26 µs in a replay; not timed on nodes | Kept | [unfetched-counters](unfetched-counters.md) |
 | One array for all slots | The sequencer 3 to 6% | Dropped: 256 MiB in one piece | [unfetched-counters](unfetched-counters.md) |
 | Prefetch a proposal's bytes; larger groups; prefetch for each run | None | Dropped | [unfetched-counters](unfetched-counters.md) |
+| Counters as numbers, keys as words, fixed-width runs, and the leader's links in groups | The leader's `core` 6.6-7.8 to 5.4-5.7 µs on the rig; the sequencer 1.77 to 1.55 in a replay | Kept | [step-cost](step-cost.md) |
+| The batch's reader keeps names as words and counters as numbers | A follower's apply 0.90 times | Kept | [step-cost](step-cost.md) |
+| Proposals in arrays that are used again; packing keeps its arrays | 2,300 B less garbage on the leader, by counting | Kept | [step-cost](step-cost.md) |
+| Proposals' matches of 7 bytes | Packing 2.1 to 1.95 µs, for 1 byte | Kept | [step-cost](step-cost.md) |
+| Encode a group's runs together; touch a proposal ahead; groups of 8 | None | Dropped | [step-cost](step-cost.md) |
+| A core for the leader's `core` alone | 7% of that thread; the others waited half as long again | Not built | [step-cost](step-cost.md) |
+| A helper encodes within a long step | Up to 18% of a full step | Not built | [step-cost](step-cost.md) |
+| Sequence each proposal as it arrives | About 0.15 ms | Not built | [step-cost](step-cost.md) |
+| Far nodes learn of commits from their neighbours | 10 to 20 ms for far banks | Not built | [step-cost](step-cost.md) |
 
 ## Replication and links
 
@@ -310,6 +328,16 @@ This includes compaction, history, and the record's files and index.
 | The ledger's keys without strings | About 1% of a run | Dropped | [rows-in-their-batches](rows-in-their-batches.md) |
 | Counters in place with a ring, from the drain to the flush | A prototype with no readers: drain and flush 2.49 to 2.13 µs | Dropped | [unfetched-counters](unfetched-counters.md) |
 | Write buffers of 512 MiB | Scaled replay: flush 2.02 to 1.73 µs, compaction 1.72 to 1.09 | Kept | [write-buffer-size](write-buffer-size.md) |
+| Merge tables in Java, through RocksDB's compaction service | A row 0.52 to 0.21 µs | Kept | [own-merges](own-merges.md) |
+| The drain and the flush in short turns | Excess p99 13.3 to 12.7 ms, the mean of four runs, with turns of 2 ms | Kept, with 4 ms | [even-work](even-work.md) |
+| Pause all work after the commit, as a ceiling | Excess 5.5; 15.7 to 4.9; 12.8 ms | Only a probe | [even-work](even-work.md) |
+| No proactive collections | None: as many cycles | Dropped | [even-work](even-work.md) |
+| G1 with a goal of 10 ms | Worse: excess p99 13 to 26 ms | Dropped | [even-work](even-work.md) |
+| The usual limits for inlining, on the rig | A follower 28.6-29.6 to 27.1 µs beside its compiler, in one run | Not taken: it slows recovery | [even-work](even-work.md) |
+| Lend the indexer its arrays | 0.92 to 0.83 µs, and half its garbage | Kept | [engine-cost](engine-cost.md) |
+| A jar's indexer gets many rows at a time | 42 to 0.9 µs a row | Kept | [engine-cost](engine-cost.md) |
+| Sort a finished file's rows by counting | 0.26 to 0.11 µs | Kept | [engine-cost](engine-cost.md) |
+| Make the salts of 64 leaves at once | The tree 0.74 to 0.70 µs | Kept | [engine-cost](engine-cost.md) |
 
 ## Engine and caches
 
@@ -348,7 +376,20 @@ This includes compaction, history, and the record's files and index.
 | Two stages of merges for counters | About 1 µs at the design size, by arithmetic | Not built | [write-buffer-size](write-buffer-size.md) |
 | Remember absent large keys | Look-ups in RocksDB halved: 0.9 µs a write of contended traffic, by profile | Kept | [other-traffic](other-traffic.md) |
 | Merge an open record file's new owners in | 0.6 µs a write with many statements, by profile | Kept | [other-traffic](other-traffic.md) |
-| Write a large value once, and let the history point to it | Knock-out: `kv` 39,000 a second, against 14,000-20,000 | Not built | [other-traffic](other-traffic.md) |
+| Write a large value once, into the engine's own files, and let the history point to it | kv: about 15,000 to nearly 24,000 a second on one disk, in one quiet pair | Kept | [value-files](value-files.md) |
+| Queue only appended rows for the index and the tree | Not measured by itself | Kept | [value-files](value-files.md) |
+| The flush takes a prior's place from the drain | 26% to 15% of the flush's samples | Kept | [value-files](value-files.md) |
+| Leave values in the log | 4.7 to 2.1 KB written a call, by arithmetic | Not built | [value-files](value-files.md) |
+| Read a lagging follower's log eight messages at a time, one read ahead | The leader's reader 1.57 to 0.79 µs; the simulator's slow disk gives the whole ration | Kept | [back-at-full-size](back-at-full-size.md) |
+| Catch up from a neighbour | About 0.3 cores and 45 MB/s of the leader | Not built | [back-at-full-size](back-at-full-size.md) |
+| Survey on three threads, into a cache that has grown while empty | 170 to 26-37 s | Kept | [back-at-full-size](back-at-full-size.md) |
+| Rebuild the index on four threads | 92 to 56 s on three cores that also surveyed | Kept | [back-at-full-size](back-at-full-size.md) |
+| Copy the index with the state | No figure | Not built | [back-at-full-size](back-at-full-size.md) |
+| Begin the tree by the record's size | Moves 5 µs a transaction out of the first peak; not timed after | Kept | [back-at-full-size](back-at-full-size.md) |
+| Read the books in six ranges | 60 to 30 s on three shared cores | Kept | [back-at-full-size](back-at-full-size.md) |
+| Read neighbouring record rows at once; estimate from 128 files | 101M rows: about 145 to 21 s | Kept | [whole-state-in-pieces](whole-state-in-pieces.md) |
+| Hash a comparison's next part ahead | Not measured | Kept | [whole-state-in-pieces](whole-state-in-pieces.md) |
+| Tell a few sessions the true lag, so that a returning node compiles its client path | No figure | Not built | [back-at-full-size](back-at-full-size.md) |
 
 ## JVM and scheduling
 
@@ -385,6 +426,7 @@ This includes compaction, history, and the record's files and index.
 | Pin `core` to one processor | The leader 20.2 to 17.4 µs, but p99 between nodes 8.5 to 10.4 ms | Dropped | [cheaper-messages](cheaper-messages.md) |
 | The port and executors at nice -5 | p99 51 to 39 ms on one crowded node | Dropped, as was nice 5 for the drain and flushes, which got no figure | [stretched-beats](stretched-beats.md) |
 | Priorities by the allowed cores | The follower's stages in the slowest writes, about 10 to 7.8 ms in one run; none within another | Kept | [commit-path](commit-path.md) |
+| Spin on every core of a virtual machine, so that none sleeps | Worse: a median wait of 57-87 to 84-119 ms | Dropped | [where-the-time-goes](where-the-time-goes.md) |
 
 ## Failover and overload
 
@@ -440,3 +482,8 @@ Few changes to failover were timed by themselves, so many rows give the sign in 
 | Leave writes on the link out of the race window, and correct it once a round trip | In a model at 130 ms, a pulse's longest excess from 4,088 to 190, and then 21 ms | Kept | [far-contention](far-contention.md) |
 | Average the leader's load over half a round trip | In that model, a drain of 6.4 to 4.3 s. An eighth gave up to 6.3, and a whole one 4.5 | Kept | [contention-on-real-nodes](contention-on-real-nodes.md) |
 | Pace a far bank's starts across the round trip | Half the longest line, but a drain of up to 9 s | Dropped | [contention-on-real-nodes](contention-on-real-nodes.md) |
+| A new leader takes its helpers at once; no node is full in an election's backlog; its oldest write is sought less often | Together, recovery at 90,000/s: timed out, 2.65, 1.75 to 2.06, 1.56, 1.56 s | Kept | [recovery-by-tenths](recovery-by-tenths.md) |
+| Profile from a method's first call | A follower discards 115 methods for 190, the leader 330 for 370 | Dropped | [recovery-by-tenths](recovery-by-tenths.md) |
+| Ping a silent node's neighbours at once | In the model, a lost region is left after 316 ms for 561 | Kept | [recovery-by-tenths](recovery-by-tenths.md) |
+| 128 late writes on a full node | In the model, 328 to 500 of 500 answered; inconclusive on real nodes | Kept | [overload-and-non-voters](overload-and-non-voters.md) |
+| Choose leaders by pauses over 4 s | In a replay, time on a host that withholds over a fifth: 17% to 9% | Kept | [steady-leaders](steady-leaders.md) |

@@ -37,7 +37,7 @@ public final class Archiver {
   static final int CHUNK_BYTES = 8 << 20;
 
   /** One at a time, a bucket's round trips would hold the archive below the market close's rate. */
-  private static final int CHUNKS_AT_ONCE = 8;
+  private static final int CHUNKS_AT_ONCE = 4;
 
   /** Each read opens a file and searches it, so it should not be small. */
   private static final int READ_BYTES = 2 << 20;
