@@ -34,7 +34,9 @@ That is 780 s of 32 cores, though a saturated machine inflates such figures. No 
 | Split the drills' class in two | It alone took 492 s |
 | The first compiler only, in the tests' own JVMs | Not tried. It would save about 3%, and change the load that the tests make |
 
-## Why eight clusters stay
+## Why eight clusters stayed at first
+
+There are twelve since the second round below, after which all 88 classes passed with twelve in 14.5 minutes, beside other work at a load of 110.
 
 With 12 on an otherwise quiet machine, the load was 110 to 130, each class took about a third longer, and the whole was no quicker. `DamagedRecordIT` ran out of time there, waiting for its archive to take 280 MB.
 At a load of over 200, so did `LogArchiveIT`, and `ProceduresIT` [lost a second node](bugs/resent-call-kills-two-nodes.md) to its runaway call.

@@ -83,3 +83,47 @@ I had guessed that spinning would spare the wake-ups. It only used up the machin
 ## The second run's questions
 
 Do the mends of what broke hold at the full size? Does the drill then pass, and what do the cheaper step, executors and drain gain beside release 0.4.0?
+
+The build was `b1716109`, on other machines of the same kind, with seed 70201. A round trip inside a region took 3 ms there, so a write's limit is 8. The log had a volume of its own, and a budget of 6 GiB.
+
+## The second table
+
+| Phase | Took (first run) | Limit | Half; 90%; all finished | Computing | Sending | On disk | Withheld | Idle, and for what | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Open 100 million accounts, now with the tree | 391 s (454) | 105 s | 405; 405; 407 s, with compaction | 2.1 on a follower, 5.3 on the leader | 0.3 | 0.1 | 0.1 to 2.9 | 2.0 to 5.5, for the leader, which runs every large call itself | The host withheld 2.9 of its cores. The tail is 2 s |
+| Read the books | About 33 s (85) | 2 s | Not sampled | | | | | | |
+| Market close | 60 s | 60 s | All at once | 2.2 to 3.6 | 0.7 to 1.2 | 0.1 to 0.3 | 0.2 to 2.0 | 2.5 to 3.2, for the next message | See the next row |
+| **One write: the excess** | **23 ms; the slowest 1%, 98** (31; 107) | **8 ms** | | | | | | | Threads waited to run for 5 to 30% of the time. The log's volume synced in 1 to 6 ms, where the first took 1 |
+| One event: the delay | The slowest 1%, 84 ms (2,089) | 20 ms | | | | | | | No feed fell behind |
+| The archive has a commit | 69 s at the end, and growing | 10 s, its `delay` | One node did all | 0.2 there | | | | For round trips to a bucket 20 ms away | It stores and reads back in turn |
+
+The busiest follower took 40 µs a transaction, against 57. **A write is still three times its limit at the median, with a third of the cores idle.** What stands in the way is the wait for the host at each wake-up, and the tunnel.
+
+### The drill
+
+With all banks in the east, about 6,000 writes were unanswered at a time, against 20,000 to 130,000. The lead stayed where it was through the import and the peak.
+
+| Step | Result |
+| --- | --- |
+| A follower restarts | Healthy 19 s after its start, and at most 21,000 writes were unanswered |
+| An empty replica joins | It copied 13.6 GB in 107 s. Then it applied 70,000 to 120,000 a second on full cores, and was still behind 110 s later |
+| The rest, and `compare` | **Not run.** After 33 million writes the disks were full |
+
+So the drill has not passed at this size. On 24 GB it needs shorter messages, or a replica that catches up sooner.
+
+### Beside release 0.4.0, on a million accounts
+
+The runs took turns in this order, and none had a violation. Market close ran for 24 s.
+
+| Run | This build | Release 0.4.0 |
+| --- | --- | --- |
+| Market close: excess p50; p99, ms | 19; 132, then 23; 87, then 14; 71 | 17; 84, then 25; 114, then 29; 124 |
+| The leader, µs a transaction | 26, 25, 26 | 28, 30, 37 |
+| The busiest follower, with the audit | 33, 37, 39 | 39, 37, 37 |
+| The leader frozen for 14 s at 90,000 a second: gap; `recovery_s`; longest wait | 0.45 s; 3.7; 0.9 s | 0.48 s; 10.4; 2.8 s |
+| Offered 190,000 a second for 10 s: committed | **138,000** | 169,000 |
+
+The medians are 0.76 times 0.4.0's, for both p50 and p99. But the ranges overlap, and the worst p99 is longer. **The aim of 0.6 times is missed.**
+
+**In the one overloaded pair this build committed less.** It began with its leader on a machine that lacked 3.2 cores, and handed over halfway, while 0.4.0's leader lacked 0.9. That may be all of it.
+But writes then waited 1 to 2 s for their runs on followers with two cores idle, whose collectors took 0.4 of a core. So what limits an overloaded cluster is not yet known, and it is the next thing to trace.

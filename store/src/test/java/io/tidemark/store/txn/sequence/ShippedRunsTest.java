@@ -184,7 +184,7 @@ class ShippedRunsTest {
     Request first = leader.ship(Request.of(ADMIN, call("swap", "b".repeat(1300))));
     Request second = leader.ship(Request.of(ADMIN, call("swap", "c".repeat(1300))));
 
-    assertThat(sizeOf(first)).isLessThan(1500);
+    assertThat(sizeOf(first)).isLessThan(1440);
     assertThat(leader.execute(first).applied().result().json().asUtf8()).isEqualTo("\"a\"");
     assertThat(leader.get(MONEY, TEXT).asUtf8()).isEqualTo("b".repeat(1300));
     assertThat(leader.execute(second).applied().result().json().asUtf8()).isEqualTo("\"b\"");
@@ -197,7 +197,7 @@ class ShippedRunsTest {
     Request first = shipped("1", "stamp", 1);
     Request second = shipped("2", "stamp", 2);
 
-    assertThat(sizeOf(first)).isLessThan(1500);
+    assertThat(sizeOf(first)).isLessThan(1490);
     leader.execute(first);
     leader.execute(second);
     assertThat(leader.get(MONEY, TEXT).asUtf8()).isEqualTo("21" + "a".repeat(1300));
