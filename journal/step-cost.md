@@ -59,11 +59,23 @@ A run is now 915 bytes in place of 877, and still 282 when packed.
 
 Only the second run before had no relief, like nearly all of those after, so like for like the gain is 1.1 µs, or a sixth. The follower's cores were 85 to 89% busy in every run, so **the follower now ends the rate.**
 
+At 90,000 a second the rig ran three times in turn on a quiet host, for 8 s with 300,000 accounts. The build before lacked all of this page but the packing's arrays and matches.
+
+| | Before | After |
+| --- | --- | --- |
+| Excess p50, ms | 5.12; 5.25; 4.74 | 4.64; 4.42; 4.38 |
+| Excess p99, ms | 16.6; 15.2; 14.0 | 15.1; 14.1; 11.5 |
+| `proposed` less 20 ms at the median | 3.07; 2.81; 2.54 | 2.54; 2.41; 2.41 |
+| The leader's `core`, µs | 8.66; 8.40; 8.35 | 7.95; 7.82; 7.75 |
+| The follower's `core` with its relief | 4.41; 4.39; 4.37 | 4.50; 4.22; 4.16 |
+
+Both builds got quicker from run to run, so the last pair's 0.35 ms is the safer gain at the median.
+
 ## How it was checked
 
 Twenty bugs were planted one at a time in the links of the window, the slots, the runs' reader, the encoder, the batch's reader and the spare arrays. The unit tests missed five, and got a case for each.
 One of those would have been a wrong answer: a run that both read a counter and added to it was not checked against later writes. The simulator now overwrites a proposal's array when the leader gives it back.
-`drill rollback` on three crowded nodes undid 97,759 versions in 7 ms. Its other rounds were starved, and it was stopped before its verdict.
+`drill rollback` on three crowded nodes undid 97,759 versions in 7 ms. On seven nodes the whole drill found no violation. How soon its last client was told was not kept.
 
 ## What failed
 
