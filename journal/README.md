@@ -294,3 +294,4 @@ Within each subject, the pages that describe the present design come first.
 | [Changed checks, a tenth review](reviews/review-of-changed-checks-tenth.md) | The same for the gateway's examples, the look-up of old payments, pins, the chains and the digest's deadline |
 | [Changed checks, an eleventh review](reviews/review-of-changed-checks-eleventh.md) | The same for the client's choice of node, second copies and the window |
 | [Changed checks, a twelfth review](reviews/review-of-changed-checks-twelfth.md) | The same for the beat, the links' metrics and the simulator's inquiries |
+| [Changed checks, a thirteenth review](reviews/review-of-changed-checks-thirteenth.md) | The same for the engine's new formats, the floor of a wait and the tests' compiler options |

@@ -120,14 +120,17 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | A second executor after 0.3 ms | None | Dropped | [stretched-beats](stretched-beats.md) |
 | Slots of counters on the leader, and their tags on every node | The rig's executors 6.9-7.2 to 4.4-5.9 µs. The sequencer 6% dearer | Kept | [unfetched-counters](unfetched-counters.md) |
 | Fetch counters for a whole batch of runs | About 0.6 µs at any size, by the profile | Not built | [unfetched-counters](unfetched-counters.md) |
-| No beat for a dense stream on a roomy node | Rig at 90,000: excess p50 0.5-0.9 ms less; p99 26, 19, 14 to 15, 15, 13.5; a quarter of a core more | Kept | [runs-in-stages](runs-in-stages.md) |
+| No beat for a dense stream on a roomy node | Rig at 90,000: excess p50 0.1-0.9 ms less in six runs, and p99 less in five; a quarter of a core more | Kept | [runs-in-stages](runs-in-stages.md) |
 | A beat of 0.16 or 0.06 ms | 0 to 0.7 ms of the median, none of the p99 | Dropped | [runs-in-stages](runs-in-stages.md) |
 | Runs on the client port's own thread | Worse with the beat (p50 6.5-9.8); without it, no better than executors that never rest | Dropped | [runs-in-stages](runs-in-stages.md) |
-| Scan a batch in stages, prefetch its IDs, ask a write once | 9% of the executors | Kept | [runs-in-stages](runs-in-stages.md) |
+| Scan a batch in stages, prefetch its IDs, ask a write once | 9% of the executors on a lone node, and within the noise on the rig | Kept | [runs-in-stages](runs-in-stages.md) |
 | Heads by identity, one array of waits, known names | About 4% of the port | Kept | [runs-in-stages](runs-in-stages.md) |
 | Prefetch a get's keys | 17.5% to 14.3% of the port with up to 20 keys | Kept | [runs-in-stages](runs-in-stages.md) |
 | Batches go on while an executor is preempted | Single runs 50% to 3%, no time | Dropped | [runs-in-stages](runs-in-stages.md) |
 | Netty's pooled allocator; no checks of access | None | Dropped | [runs-in-stages](runs-in-stages.md) |
+| Batches three times as long; a second executor after 6 ms | None | Dropped | [runs-in-stages](runs-in-stages.md) |
+| The quick level for proposals within a region; a whole stretch at 85% | Not resolved on the rig. By profile, 4% of the executors and 0.6 µs of the port | Kept | [runs-in-stages](runs-in-stages.md) |
+| A roomy node without a beat rests half a spacing | Excess p50 0.2-0.3 ms less in each of three runs | Kept | [runs-in-stages](runs-in-stages.md) |
 
 ## Sequencer
 

@@ -318,3 +318,11 @@ The tester judged that the checker's mistake, as it allows this only for a clien
 At d93cfc0 the first of those runs held again, over 164,000 transactions in 26 terms, with rollbacks of up to 21,301 versions.
 
 Another tester upgraded a loaded cluster of 0.1.0 at 0b9e599, with two kills on the way. All 21,278 rows, 34,898 statuses and 3,860 resends matched, and that release's backup, client, example and commands worked. Folders of f571b86 and 13a4228 opened whole. Its script held again at 2435b1c, for 0.1.0 and 13a4228.
+
+## The files of values, the merges in Java and the cheaper sequencer
+
+An independent tester (a model) had 45 minutes on four builds, the last of which was 4b112f80. It found [two repairs that a lone node fails to make](../docs/known-issues.md), as release 0.4.0 does, and confirmed no wrong answer.
+Its own model agreed over 26,000 transactions on large values under kills, wipes and damage, 1.5 million writes of small rows, an upgrade with going back, full disks, and 24 closes of about 42,000 positions.
+
+One run on overloaded cores confirmed no write for 231 s, and its counters did not match the model, though the replicas agreed. Two of its writers had given up on unresolved writes, which probably explains that, **but it was not proved.** A run with patient writers was clean.
+It did not try revocations, events, receipts, the Java client, seven nodes, power cuts or large rollbacks.
