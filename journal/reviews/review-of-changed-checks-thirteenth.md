@@ -13,7 +13,7 @@ One change loses cases that matter, and four ask for somewhat less. The rest are
 | A wait's floor counts only the voters that the leader reaches | That is right for a node that is down. But a live voter that the leader has not heard for a second counts as down too. If it was among the nearest majority, the floor can rise and the excess fall, just when the cluster is overloaded | Count a voter as down only if the benchmark has stopped it or cut it off, or report the floors that a run used |
 | `DrainTurnsTest` allows a turn of 5 ms for 3, and `PaceTest` one of under 15 steps for under 6 | Both tests are newer than 14d7e72d, and follow constants that were raised on purpose: from 2 to 4 ms, and from 4 to 10 ms. They still fail if the work comes in one piece | Nothing, while those constants stay |
 
-Since this review, `ShippedRunsTest` has the bounds of 1,440 and 1,490. The merges are chosen for each engine, and `RocksModelTest`, `RacingReadersTest` and `UpkeepTest` run in both formats. The other five suites and the floor are as described.
+Since this review, `ShippedRunsTest` has the bounds of 1,440 and 1,490. The merges are chosen for each engine, and `RocksModelTest`, `RacingReadersTest` and `UpkeepTest` run in both formats. A voter now leaves the floor only if the benchmark has frozen it. The other five suites are as described.
 
 ## As strict
 

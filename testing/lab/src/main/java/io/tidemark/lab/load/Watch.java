@@ -5,8 +5,10 @@ import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +21,7 @@ public final class Watch implements AutoCloseable {
   private final List<Consumer<NodeStatus>> listeners = new CopyOnWriteArrayList<>();
   private volatile Reign reign;
   private volatile Duration period = Duration.ofMillis(100);
+  private volatile Set<String> stopped = Set.of();
   private int leadersSeen = 1;
 
   /** A leader, and the floor that it gives a bank in each region. */
@@ -54,19 +57,27 @@ public final class Watch implements AutoCloseable {
     period = longer;
   }
 
+  /** Names all the nodes that the run itself keeps stopped from now on. */
+  public void setStopped(Collection<String> nodes) {
+    stopped = Set.copyOf(nodes);
+  }
+
   long floorNanos(String region) {
     return reign.floorNanos().getOrDefault(region, 0L);
   }
 
   /**
    * The round trip from a region to the leader, plus the leader's to its nearest majority of the
-   * voters that it reaches. If those are no majority, all count.
+   * voters that are up. If those are no majority, all count. A voter is down only if it has been
+   * stopped and the leader misses it, since an overloaded one goes unheard too.
    */
-  static Duration floor(ClusterFile cluster, NodeStatus leader, String region) {
+  static Duration floor(
+      ClusterFile cluster, NodeStatus leader, Set<String> stopped, String region) {
     String home = cluster.node(leader.getLeader()).region();
     List<Replica> voters = leader.getReplicasList().stream().filter(r -> !r.getNonVoter()).toList();
     int others = voters.size() / 2;
-    List<Replica> up = voters.stream().filter(Replica::getReachable).toList();
+    List<Replica> up =
+        voters.stream().filter(r -> r.getReachable() || !stopped.contains(r.getName())).toList();
     Duration toMajority =
         (up.size() > others ? up : voters)
             .stream()
@@ -79,7 +90,7 @@ public final class Watch implements AutoCloseable {
   }
 
   private Reign reignOf(NodeStatus status) {
-    Function<String, Long> floor = region -> floor(cluster, status, region).toNanos();
+    Function<String, Long> floor = region -> floor(cluster, status, stopped, region).toNanos();
     return new Reign(
         status.getTerm(),
         status.getLeader(),

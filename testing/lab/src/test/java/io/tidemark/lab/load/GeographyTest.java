@@ -11,6 +11,7 @@ import io.tidemark.wire.v1.NodeStatus;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,7 +57,7 @@ class GeographyTest {
     "west-1, east, 112"
   })
   void theFloorIsTheTripToTheLeaderPlusItsTripToAMajority(String leader, String bank, int millis) {
-    assertThat(Watch.floor(CLUSTER, statusOf(leader, "", ""), bank)).hasMillis(millis);
+    assertThat(Watch.floor(CLUSTER, statusOf(leader, "", ""), Set.of(), bank)).hasMillis(millis);
   }
 
   @ParameterizedTest
@@ -64,7 +65,15 @@ class GeographyTest {
   void onlyVotersThatAreUpMakeThatMajority(String down, String nonVoters, int millis) {
     NodeStatus leader = statusOf("central-1", down, nonVoters);
 
-    assertThat(Watch.floor(CLUSTER, leader, "central")).hasMillis(millis);
+    assertThat(Watch.floor(CLUSTER, leader, Set.copyOf(CLUSTER.names()), "central"))
+        .hasMillis(millis);
+  }
+
+  @Test
+  void votersThatAreUnheardButWereNotStoppedDoNotRaiseTheFloor() {
+    NodeStatus leader = statusOf("central-1", "east-.*", "");
+
+    assertThat(Watch.floor(CLUSTER, leader, Set.of(), "central")).hasMillis(20);
   }
 
   private static NodeStatus statusOf(String leader, String down, String nonVoters) {
@@ -72,6 +81,7 @@ class GeographyTest {
     for (Inventory.Node node : CLUSTER.nodes()) {
       status
           .addReplicasBuilder()
+          .setName(node.name())
           .setRegion(node.region())
           .setReachable(!node.name().matches(down))
           .setNonVoter(node.name().matches(nonVoters));
