@@ -138,3 +138,12 @@ On a mount point that would have begun a false archive. A write now makes one le
 
 `SetBackClusterIT` failed once at its last `status`, on an overloaded machine. The write was back, and the output showed a leader of the next term that was waiting for its first commit, about ten seconds after the holder's election.
 The test now repeats that command while the output shows a change of leader. Any other failure, or a missing commit in any of the outputs, still fails it.
+
+## Fake nodes that were slow by chance
+
+`WritesTest.writesPastTheBoundAreRefusedAndThoseWithinItShareMessages` failed in two whole checks in a row: its last write never reached the nearby node. The client was right. The test had taken about 200 ms
+over a thousand answers, and a client now [leaves a node that is slow](going-round-slow-nodes.md). All 73 tests on fake nodes had the same flaw, since a node that missed a ping by 20 ms was silent too.
+Busy loops did not provoke it in 24 runs. A fake node that slept over its first request did, in three of four.
+
+Those tests keep their real threads and sockets, and now have a `SteppedClock`. It stands still until the test lets time pass, and then goes from timer to timer, each time after a ping of its own has shown that no message is on its way.
+With nodes that sleep for 3 s, all 73 pass. Longer limits in the client were no option, as the tests would then have run other settings than users do.

@@ -188,7 +188,7 @@ class CarryingHeadsTest extends ClientFixture {
   @ValueSource(booleans = {false, true})
   void aNodeThatWasStillEmptyWhenItGreetedNamesOnlyWhatTheRestoreGaveUp(boolean isGivenUp)
       throws Exception {
-    client = builder(identity).node(n1.name, n1.url()).heads(KEPT).onBreak(breaks::add).build();
+    client = only(n1).heads(KEPT).onBreak(breaks::add).build();
     Epoch restored = epoch(3);
 
     pass(n1, restored, isGivenUp ? new Integer[] {0} : new Integer[0]);
@@ -217,12 +217,7 @@ class CarryingHeadsTest extends ClientFixture {
     }
     node.history = epoch.history().hex();
     node.ancestors = Stream.of(ancestors).map(each -> each.history().hex()).toList();
-    client =
-        builder(identity)
-            .node(node.name, node.url())
-            .heads(KeptHeads.parse(heads.toString()))
-            .onBreak(breaks::add)
-            .build();
+    client = only(node).heads(KeptHeads.parse(heads.toString())).onBreak(breaks::add).build();
   }
 
   /** Answers the next showing, and returns its heads. */

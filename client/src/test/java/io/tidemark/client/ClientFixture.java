@@ -1,10 +1,14 @@
 package io.tidemark.client;
 
+import io.grpc.netty.GrpcSslContexts;
+import io.netty.handler.ssl.SslContext;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.wire.v1.Request;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * A client in the west of three fake nodes: n1 leads in the east, and n3 is the follower nearby.
+ * The client's time passes only when the test lets it.
  */
 @Timeout(60)
 abstract class ClientFixture {
@@ -26,6 +31,9 @@ abstract class ClientFixture {
   FakeNode n2;
   FakeNode n3;
   TidemarkClient client;
+  SteppedClock clock;
+
+  private final Transport transport = new Transport(1);
 
   @BeforeAll
   static void makeIdentity() throws Exception {
@@ -37,6 +45,15 @@ abstract class ClientFixture {
     n1 = new FakeNode("n1", "east", nodeCertificate(identity));
     n2 = new FakeNode("n2", "east", nodeCertificate(identity));
     n3 = new FakeNode("n3", "west", nodeCertificate(identity));
+    X509Certificate certificate = identity.getCertificate();
+    SslContext tls =
+        GrpcSslContexts.forClient()
+            .trustManager(certificate)
+            .keyManager(identity.getKeyPair().getPrivate(), certificate)
+            .build();
+    clock =
+        new SteppedClock(
+            new NetworkEnvironment(transport.loops, tls, new AgreedHeads(List.of(certificate))));
   }
 
   @AfterEach
@@ -44,6 +61,7 @@ abstract class ClientFixture {
     if (client != null) {
       client.close();
     }
+    transport.close();
     List.of(n1, n2, n3).forEach(FakeNode::close);
   }
 
@@ -63,6 +81,7 @@ abstract class ClientFixture {
         .buildIssuedBy(authority);
   }
 
+  /** For a client that runs in real time. */
   static ClientBuilder builder(X509Bundle trusted) {
     return TidemarkClient.builder()
         .region("west")
@@ -70,8 +89,16 @@ abstract class ClientFixture {
             trusted.getCertificate(), trusted.getCertificate(), trusted.getKeyPair().getPrivate());
   }
 
+  ClientBuilder builder() {
+    return builder(identity).environment(clock);
+  }
+
+  ClientBuilder only(FakeNode node) {
+    return builder().node(node.name, node.url());
+  }
+
   ClientBuilder allNodes() {
-    return builder(identity).node("n1", n1.url()).node("n2", n2.url()).node("n3", n3.url());
+    return only(n1).node("n2", n2.url()).node("n3", n3.url());
   }
 
   void connect(ClientBuilder builder) throws InterruptedException {
@@ -79,6 +106,17 @@ abstract class ClientFixture {
     while (client.connections() < 3) {
       Thread.sleep(5);
     }
+  }
+
+  /** The node's next request, which the client sends only once some time has passed. */
+  Request takeLater(FakeNode node) throws InterruptedException {
+    clock.passUntil(() -> !node.requests.isEmpty());
+    return node.take();
+  }
+
+  ErrorCode failureLater(CompletableFuture<?> future) {
+    clock.passUntil(future::isDone);
+    return failure(future);
   }
 
   static Write put() {

@@ -140,6 +140,10 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
     return new StreamObserver<>() {
       @Override
       public void onNext(ClientMessage message) {
+        if (message.getPing() == SteppedClock.FENCE) {
+          answerFence(replies);
+          return;
+        }
         messagesWithRequests.addAndGet(Math.min(1, message.getRequestsCount()));
         if (message.hasHeads()) {
           showings.add(message.getHeads());
@@ -172,6 +176,12 @@ final class FakeNode extends TidemarkGrpc.TidemarkImplBase implements AutoClosea
   @Override
   public void close() {
     server.shutdownNow();
+  }
+
+  private synchronized void answerFence(StreamObserver<ServerMessage> replies) {
+    if (replies.equals(session)) {
+      session.onNext(ServerMessage.newBuilder().setPong(SteppedClock.FENCE).build());
+    }
   }
 
   private Leadership.Builder leadership(long term, String leader) {

@@ -63,6 +63,7 @@ class FeedTest extends ClientFixture {
       n3.reportLag(Duration.ofSeconds(20));
 
       while (feed.pollTransactions(Duration.ofMillis(100)).isEmpty()) {
+        clock.pass(Duration.ofMillis(100));
         slow.join().onNext(FeedPage.newBuilder().setThrough(Wire.version(handedOn)).build());
       }
       assertThat(feed.position()).isEqualTo(LATER);

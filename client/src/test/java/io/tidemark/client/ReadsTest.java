@@ -3,7 +3,6 @@ package io.tidemark.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -84,7 +83,7 @@ class ReadsTest extends ClientFixture {
         ServerMessage.newBuilder()
             .addFinals(FakeNode.status("1.4", TxStatus.COMMITTED))
             .addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
-    n3.reply(n3.take(), absent());
+    n3.reply(takeLater(n3), absent());
 
     assertThat(failure(read)).isEqualTo(ErrorCode.ROLLED_BACK);
     assertThat(read.exceptionNow()).hasMessageContaining("your write 1.5 is Invalid");
@@ -136,7 +135,7 @@ class ReadsTest extends ClientFixture {
     n3.reply(n3.take(), absent());
     n3.refuse(n3.take(), new TidemarkException(ErrorCode.UNKNOWN, "the leader is gone"));
     n3.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
-    n3.refuse(n3.take(), new TidemarkException(ErrorCode.CONFLICT, "it has changed"));
+    n3.refuse(takeLater(n3), new TidemarkException(ErrorCode.CONFLICT, "it has changed"));
     n3.reply(n3.take(), absent());
 
     assertThat(failure(outcome)).isEqualTo(ErrorCode.UNKNOWN);
@@ -156,7 +155,7 @@ class ReadsTest extends ClientFixture {
 
     var read = client.getAsync("t", KEY, View.CURRENT);
     n3.reply(n3.take(), absent());
-    Request again = n1.take();
+    Request again = takeLater(n1);
     n3.push(ServerMessage.newBuilder().addFinals(FakeNode.status("1.5", TxStatus.INVALID)));
     doomed.get().whenFinal().get();
     n1.reply(again, absent());
@@ -173,7 +172,7 @@ class ReadsTest extends ClientFixture {
     n3.reply(n3.take(), page(Page.newBuilder().setNext(Wire.bytes(Bytes.utf8("b"))), "a"));
     n3.take();
     n3.silent = true;
-    Request rest = n1.take();
+    Request rest = takeLater(n1);
     assertThat(rest.getScan().getRange().getFrom().toStringUtf8()).isEqualTo("b");
     assertThat(Wire.txId(rest.getScan().getOptions().getAt())).isEqualTo(VERSION);
     n1.reply(rest, page(Page.newBuilder(), "b"));
@@ -232,8 +231,8 @@ class ReadsTest extends ClientFixture {
     var read = CompletableFuture.supplyAsync(() -> snapshot.get("t", KEY));
     Request first = n3.take();
     n3.silent = true;
-    n1.refuse(n1.take(), new TidemarkException(ErrorCode.TOO_OLD, "forgotten"));
-    n1.take();
+    n1.refuse(takeLater(n1), new TidemarkException(ErrorCode.TOO_OLD, "forgotten"));
+    takeLater(n1);
     n1.close();
     n3.silent = false;
     n3.reply(first, absent());
@@ -341,11 +340,7 @@ class ReadsTest extends ClientFixture {
 
     var filling = client.writeAsync(put());
     assertThat(n3.take().hasWrite()).isTrue();
-    // The unanswered write is sent again if a busy machine delays the node's signs of life.
-    Request next = n3.take();
-    while (next.hasWrite()) {
-      next = n3.take();
-    }
+    Request next = takeLater(n3);
     assertThat(next.getPin().getPinId()).as("%s", next).isEqualTo(7);
     assertThat(filling).as("the write that keeps the client full").isNotDone();
   }
@@ -359,7 +354,7 @@ class ReadsTest extends ClientFixture {
             () ->
                 client.transact(
                     tx -> {
-                      Uninterruptibles.sleepUninterruptibly(timeout);
+                      clock.pass(timeout);
                       tx.get("t", KEY);
                     }))
         .hasMessageContaining("timed out before it could be sent");

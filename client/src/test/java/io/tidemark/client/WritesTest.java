@@ -31,7 +31,7 @@ class WritesTest extends ClientFixture {
   /** Java would encode either half as a question mark, and so make one ID or key of three. */
   @Test
   void halfOfASurrogatePairIsRefusedInAnIdOrAKey() {
-    client = builder(identity).node("n1", n1.url()).build();
+    client = only(n1).build();
     for (String text : List.of("ref-\uD83D", "ref-\uDE00", "\uDE00\uD83D")) {
       assertThatThrownBy(() -> put().withRequestId(text)).hasMessageContaining("surrogate");
       assertThatThrownBy(() -> client.lookUp(text)).hasMessageContaining("surrogate");
@@ -43,21 +43,21 @@ class WritesTest extends ClientFixture {
 
   @Test
   void aWriteUnderTheCallersOwnIdKeepsItsDateThroughEveryAttempt() throws Exception {
-    client = builder(identity).node("n1", n1.url()).build();
+    client = only(n1).build();
     Write write = put().withRequestId("ref-1");
 
     var _ = client.writeAsync(write);
     Request first = n1.take();
     n1.refuse(first, TidemarkException.unavailable("not now"));
 
-    assertThat(n1.take().getWrite().getFirstAttemptMs())
+    assertThat(takeLater(n1).getWrite().getFirstAttemptMs())
         .isEqualTo(first.getWrite().getFirstAttemptMs())
         .isEqualTo(write.firstAttempt().toEpochMilli());
   }
 
   @Test
   void aCancelStatesAFirstAttemptOnlyIfItIsGivenOne() throws Exception {
-    client = builder(identity).node("n1", n1.url()).build();
+    client = only(n1).build();
     var both =
         CompletableFuture.runAsync(
             () -> {
@@ -80,7 +80,7 @@ class WritesTest extends ClientFixture {
     var outcome = client.writeAsync(put());
     Request first = n3.take();
     n2.announce(2, "n2");
-    Request second = n2.take();
+    Request second = takeLater(n2);
     assertThat(second.getWrite()).isEqualTo(first.getWrite());
     n2.answer(second, "2.7", TxStatus.COMMITTED);
     assertThat(outcome.get().id()).isEqualTo(new TxId(2, 7));
@@ -91,7 +91,7 @@ class WritesTest extends ClientFixture {
     connect(allNodes());
     var outcome = client.writeAsync(put());
     n3.answer(n3.take(), "1.5", TxStatus.INVALID);
-    n3.answer(n3.take(), "2.6", TxStatus.COMMITTED);
+    n3.answer(takeLater(n3), "2.6", TxStatus.COMMITTED);
     assertThat(outcome.get().id()).isEqualTo(new TxId(2, 6));
   }
 
@@ -100,22 +100,22 @@ class WritesTest extends ClientFixture {
     connect(allNodes());
     var outcome = client.writeAsync(put());
     Request first = n3.take();
-    long refusedAtNanos = System.nanoTime();
+    long refusedAtNanos = clock.nanoTime();
     n3.refuse(first, TidemarkException.overloaded("busy", Duration.ofMillis(300)));
-    n3.answer(n3.take(), "1.1", TxStatus.COMMITTED);
-    assertThat(System.nanoTime() - refusedAtNanos).isGreaterThanOrEqualTo(300_000_000);
+    n3.answer(takeLater(n3), "1.1", TxStatus.COMMITTED);
+    assertThat(clock.nanoTime() - refusedAtNanos).isGreaterThanOrEqualTo(300_000_000);
     assertThat(outcome.get().declined()).isFalse();
   }
 
   @Test
   void anUnansweredWriteEndsAsUnknownAndOneNeverSentAsRefused() throws Exception {
     connect(allNodes());
-    assertThat(failure(client.writeAsync(put(), Duration.ofMillis(500))))
+    assertThat(failureLater(client.writeAsync(put(), Duration.ofMillis(500))))
         .isEqualTo(ErrorCode.UNKNOWN);
     String url = n1.url();
     n1.close();
-    try (var alone = builder(identity).node("n1", url).timeout(Duration.ofMillis(200)).build()) {
-      assertThat(failure(alone.writeAsync(put()))).isEqualTo(ErrorCode.UNAVAILABLE);
+    try (var alone = builder().node("n1", url).timeout(Duration.ofMillis(200)).build()) {
+      assertThat(failureLater(alone.writeAsync(put()))).isEqualTo(ErrorCode.UNAVAILABLE);
     }
   }
 
@@ -129,7 +129,7 @@ class WritesTest extends ClientFixture {
     var inDoubt = client.writeAsync(put());
     n3.take();
     n2.announce(2, "n2");
-    n2.refuse(n2.take(), new TidemarkException(ErrorCode.TOO_LARGE, "the range has grown"));
+    n2.refuse(takeLater(n2), new TidemarkException(ErrorCode.TOO_LARGE, "the range has grown"));
     assertThat(failure(inDoubt)).isEqualTo(ErrorCode.UNKNOWN);
   }
 
@@ -140,7 +140,8 @@ class WritesTest extends ClientFixture {
     n3.take();
     n2.announce(2, "n2");
     n2.refuse(
-        n2.take(), TidemarkException.about(ErrorCode.REQUEST_ID_REUSED, new TxId(1, 7), "taken"));
+        takeLater(n2),
+        TidemarkException.about(ErrorCode.REQUEST_ID_REUSED, new TxId(1, 7), "taken"));
 
     var error = (TidemarkException) inDoubt.handle((_, thrown) -> thrown).get();
     assertThat(error.code()).isEqualTo(ErrorCode.UNKNOWN);
@@ -154,10 +155,10 @@ class WritesTest extends ClientFixture {
     assertThat(n3.take().getWrite().getWait()).isEqualTo(Wait.WAIT_PENDING);
     n2.announce(2, "n2");
 
-    Request second = n2.take();
+    Request second = takeLater(n2);
     assertThat(second.getWrite().getWait()).isEqualTo(Wait.WAIT_COMMITTED);
     n2.answer(second, "2.5", TxStatus.INVALID);
-    n2.answer(n2.take(), "3.6", TxStatus.COMMITTED);
+    n2.answer(takeLater(n2), "3.6", TxStatus.COMMITTED);
 
     assertThat(submitted.get().id()).isEqualTo(new TxId(3, 6));
     assertThat(submitted.get().status()).isEqualTo(TxStatus.COMMITTED);
@@ -182,8 +183,8 @@ class WritesTest extends ClientFixture {
     n3.answer(n3.take(), "1.5", TxStatus.PENDING);
     TxHandle handle = submitted.get();
     n2.announce(2, "n2");
-    n2.refuse(n2.take(), TidemarkException.unavailable("cannot vouch yet"));
-    Request again = n3.take();
+    n2.refuse(takeLater(n2), TidemarkException.unavailable("cannot vouch yet"));
+    Request again = takeLater(n3);
     assertThat(handle.status()).isEqualTo(TxStatus.PENDING);
     n3.reply(again, Reply.newBuilder().setTx(FakeNode.status("1.5", TxStatus.INVALID)));
     assertThat(handle.whenFinal().get()).isEqualTo(TxStatus.INVALID);
@@ -192,7 +193,8 @@ class WritesTest extends ClientFixture {
   @Test
   void writesPastTheBoundAreRefusedAndThoseWithinItShareMessages() throws Exception {
     connect(allNodes().maxInFlight(1000));
-    var outcomes = Stream.generate(() -> client.writeAsync(put())).limit(1000).toList();
+    var outcomes =
+        clock.onLoop(() -> Stream.generate(() -> client.writeAsync(put())).limit(1000).toList());
     assertThat(failure(client.writeAsync(put()))).isEqualTo(ErrorCode.OVERLOADED);
     for (int i = 1; i <= 1000; i++) {
       n3.answer(n3.take(), "1." + i, TxStatus.COMMITTED);
@@ -220,7 +222,7 @@ class WritesTest extends ClientFixture {
         Stream.of(n1, n2, n3)
             .map(node -> Replica.newBuilder().setName(node.name).setUrl(node.url()).build())
             .toList();
-    connect(builder(identity).seed(n1.url()));
+    connect(builder().seed(n1.url()));
     var outcome = client.writeAsync(put());
     n3.answer(n3.take(), "1.1", TxStatus.COMMITTED);
     assertThat(outcome.get().id()).isEqualTo(new TxId(1, 1));
@@ -270,7 +272,7 @@ class WritesTest extends ClientFixture {
         CompletableFuture.supplyAsync(() -> client.transact("ref-1", tx -> tx.put("t", KEY, KEY)));
     assertThat(n3.take().getWrite().getRequestId().toStringUtf8()).isEqualTo("ref-1");
     n2.announce(2, "n2");
-    n2.refuse(n2.take(), new TidemarkException(ErrorCode.CONFLICT, "k changed"));
+    n2.refuse(takeLater(n2), new TidemarkException(ErrorCode.CONFLICT, "k changed"));
     n2.refuse(n2.take(), TidemarkException.forbidden("no"));
 
     assertThat(failure(outcome)).isEqualTo(ErrorCode.UNKNOWN);
@@ -344,14 +346,14 @@ class WritesTest extends ClientFixture {
 
   @Test
   void aHandleThatWasShutOutIsUnknownAndItsWriteIsStillFollowed() throws Exception {
-    client = builder(identity).node("n1", n1.url()).build();
+    client = only(n1).build();
     var submitted = client.submitAsync(put());
     n1.answer(n1.take(), "1.5", TxStatus.PENDING);
     TxHandle handle = submitted.get();
     n1.end(Status.PERMISSION_DENIED);
 
     assertThat(failure(handle.whenFinal())).isEqualTo(ErrorCode.UNKNOWN);
-    assertThat(Wire.txId(n1.take().getTx().getTxid())).isEqualTo(handle.id());
+    assertThat(Wire.txId(takeLater(n1).getTx().getTxid())).isEqualTo(handle.id());
   }
 
   @Test
