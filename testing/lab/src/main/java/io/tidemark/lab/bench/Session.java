@@ -3,10 +3,10 @@ package io.tidemark.lab.bench;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.lab.load.BankEvents;
 import io.tidemark.lab.load.Load;
+import io.tidemark.lab.load.Rendezvous;
 import io.tidemark.lab.load.RowsGoneException;
 import io.tidemark.lab.load.check.EventTally;
 import io.tidemark.lab.load.check.Violations;
@@ -20,7 +20,6 @@ import io.tidemark.lab.load.measure.Waits;
 import io.tidemark.lab.load.report.Figures;
 import io.tidemark.lab.load.report.Report;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One driver's part in a run: preparing the cluster, playing rounds in step, and checking. */
 final class Session implements AutoCloseable {
-  /** Time for every driver to hear of a round's start before it comes. */
-  private static final Duration NOTICE = Duration.ofSeconds(2);
-
   private static final Duration PROGRESS_PERIOD = Duration.ofSeconds(5);
 
   private final Load load;
@@ -96,12 +92,7 @@ final class Session implements AutoCloseable {
 
   /** Opens the accounts that are missing, and notes the balances to check against. */
   void prepare() {
-    if (drivers.exchange(Json.write(load.shared().traffic()), Bytes.class).stream()
-            .distinct()
-            .count()
-        > 1) {
-      throw new IllegalArgumentException("the drivers were given different options");
-    }
+    drivers.requireSame(load.shared().traffic());
     summary().put("accounts", load.shared().traffic().accounts);
     summary()
         .put("replicas", load.cluster().nodes().size())
@@ -168,10 +159,7 @@ final class Session implements AutoCloseable {
       List<Source> sources,
       Consumer<Drive> attendant,
       Consumer<Settled> observer) {
-    Duration notice = load.placement().count() > 1 ? NOTICE : Duration.ofMillis(100);
-    long proposal = Instant.now().plus(notice).toEpochMilli();
-    long start = drivers.exchange(proposal, Long.class).stream().reduce(proposal, Math::max);
-    Duration delay = Duration.between(Instant.now(), Instant.ofEpochMilli(start));
+    Duration delay = drivers.agreeOnStart();
     Drive drive =
         load.start(sources, delay, events == null ? observer : observer.andThen(events::expect));
     long originNanos = drive.originNanos();

@@ -3,13 +3,16 @@ package io.tidemark.lab.command;
 import io.tidemark.admin.Verb;
 import io.tidemark.lab.drill.Drill;
 import io.tidemark.lab.drill.Settings;
+import io.tidemark.lab.load.Placement;
 import io.tidemark.lab.load.report.Report;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -104,6 +107,32 @@ public final class DrillCommand implements Verb, Callable<Integer> {
       description = "Have every bank follow its events, and give a local cluster an archive.")
   boolean full;
 
+  @Option(
+      names = "--traffic",
+      split = ",",
+      paramLabel = "OPTION=VALUE",
+      description = "Traffic options of 'bench steady', such as message-bytes=16,long-messages=0.")
+  Map<String, String> traffic = new LinkedHashMap<>();
+
+  @Option(
+      names = "--drivers",
+      split = ",",
+      paramLabel = "REGION",
+      description =
+          "With --cluster: the region of each driver machine. Give all the same options and --seed.")
+  List<String> drivers = new ArrayList<>();
+
+  @Option(
+      names = "--driver",
+      paramLabel = "N",
+      description = "Which of them this is. Number 0 directs the drill, and reports for all.")
+  int driver;
+
+  @Option(
+      names = "--no-digest",
+      description = "Do not compare the replicas' whole state, which is slow on a large one.")
+  boolean skipDigest;
+
   @Option(names = "--seed", description = "Of the traffic and the faults. Default: a new one.")
   long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
@@ -125,7 +154,13 @@ public final class DrillCommand implements Verb, Callable<Integer> {
   }
 
   private Report run() throws IOException {
+    if (drivers.size() > 1 && !spec.commandLine().getParseResult().hasMatchedOption("--seed")) {
+      throw new IllegalArgumentException("several drivers need the same --seed, new for each run");
+    }
     if (cluster == null) {
+      if (!drivers.isEmpty()) {
+        throw new IllegalArgumentException("--drivers needs --cluster");
+      }
       if (name.equals(OBSERVE)) {
         throw new IllegalArgumentException("observe needs --cluster");
       }
@@ -175,6 +210,9 @@ public final class DrillCommand implements Verb, Callable<Integer> {
         pending,
         full || like == Drill.DESIGN_SIZE,
         faults,
+        traffic,
+        new Placement(drivers, driver),
+        !skipDigest,
         seed,
         evidence == null ? Path.of("out", name + "-" + seed) : evidence,
         System.err::println);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.lab.load.BankEvents;
 import io.tidemark.lab.load.drive.Settled;
 import io.tidemark.lab.load.measure.Waits;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -25,6 +26,11 @@ final class Delays implements Consumer<Settled> {
   /** The same by slices of time, which show when the slow writes fell due. */
   private final NavigableMap<Long, Waits> slices = new TreeMap<>();
 
+  private boolean slicesEvents;
+
+  /** Half a second of one driver's delays. Its end is counted from the start of the load. */
+  record Slice(long endNanos, Waits excess, Waits events) {}
+
   /** Without {@code events}, only writes are timed. */
   Delays(@Nullable BankEvents events) {
     this.events = events;
@@ -43,8 +49,44 @@ final class Delays implements Consumer<Settled> {
     if (span != null) {
       long nanos = write.answeredNanos() - write.dueNanos() - write.floorNanos();
       span.getValue().record(nanos);
-      long slice = write.dueNanos() - (write.dueNanos() - span.getKey()) % SLICE_NANOS;
-      slices.computeIfAbsent(slice, _ -> Waits.coarse()).record(nanos);
+      sliceAt(write.dueNanos(), span.getKey()).record(nanos);
+    }
+  }
+
+  /** For a driver that does not know the spans: times all from here on, events too by slices. */
+  synchronized void sliceFrom(long nanos) {
+    beginSpanAt(nanos);
+    slicesEvents = true;
+  }
+
+  /** All that was timed since {@link #sliceFrom}. No load may be running. */
+  synchronized List<Slice> slicesSince(long originNanos) {
+    Map<Long, Waits> heard = events == null ? Map.of() : events.delaysByPhase();
+    return slices.entrySet().stream()
+        .map(
+            slice ->
+                new Slice(
+                    slice.getKey() + SLICE_NANOS - originNanos,
+                    slice.getValue(),
+                    heard.getOrDefault(slice.getKey(), Waits.coarse())))
+        .toList();
+  }
+
+  /**
+   * Counts another driver's slices, each in the span in which it ends. So no delay of a fault is
+   * charged to the time before it.
+   */
+  synchronized void add(List<Slice> more, long originNanos) {
+    for (Slice slice : more) {
+      long nanos = originNanos + slice.endNanos() - 1;
+      Map.Entry<Long, Waits> span = excess.floorEntry(nanos);
+      if (span != null) {
+        span.getValue().add(slice.excess());
+        sliceAt(nanos, span.getKey()).add(slice.excess());
+        if (events != null) {
+          events.addDelays(nanos, slice.events());
+        }
+      }
     }
   }
 
@@ -59,6 +101,17 @@ final class Delays implements Consumer<Settled> {
         .put("event_delay_p99_ms", millisAt(heard, 99));
     ArrayNode course = figures.putArray("excess_p99_ms_each_half_s");
     slices.subMap(fromNanos, toNanos).values().forEach(s -> course.add(Math.round(s.millisAt(99))));
+  }
+
+  private Waits sliceAt(long nanos, long spanNanos) {
+    return slices.computeIfAbsent(nanos - (nanos - spanNanos) % SLICE_NANOS, this::beginSlice);
+  }
+
+  private Waits beginSlice(long nanos) {
+    if (slicesEvents && events != null) {
+      events.beginPhaseAt(nanos);
+    }
+    return Waits.coarse();
   }
 
   /** Null if nothing was timed, which zero would hide. */

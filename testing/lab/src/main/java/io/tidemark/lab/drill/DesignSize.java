@@ -7,10 +7,12 @@ import io.tidemark.lab.load.PaymentProof;
 import io.tidemark.lab.load.RepeatedAudit;
 import io.tidemark.lab.load.measure.Timeline;
 import io.tidemark.lab.load.report.Figures;
+import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ final class DesignSize {
   private final Deaths deaths;
   private final PaymentProof proof;
   private @Nullable String newReplica;
+  private long newReplicaStart;
 
   DesignSize(Trial trial, Nodes nodes, Crew crew, Settings settings) {
     this.trial = trial;
@@ -50,7 +53,8 @@ final class DesignSize {
         endure(fault);
       }
       if (newReplica != null) {
-        proveOn(newReplica);
+        takeStatement(newReplica);
+        takeReceipt(newReplica);
       }
       audit.finish(trial.figures());
     }
@@ -71,7 +75,8 @@ final class DesignSize {
       case SILENT_LEADER, SILENT_REGION -> crew.silence(victims);
       case STARVED_FOLLOWER, STARVED_LEADER -> crew.starve(node);
     }
-    if (fault == SizeFault.RESTARTED_FOLLOWER || fault == SizeFault.REPLACED_REPLICA) {
+    ObjectNode times = fault == SizeFault.REPLACED_REPLICA ? awaitCopy(node) : null;
+    if (fault == SizeFault.RESTARTED_FOLLOWER || times != null) {
       awaitHealthy(victims);
     } else {
       settings.hold(0.25);
@@ -79,15 +84,14 @@ final class DesignSize {
     }
     long over = trial.now();
     awaitHealthy(victims);
-    if (fault == SizeFault.REPLACED_REPLICA) {
+    if (times != null) {
       newReplica = node;
-      proveOn(node);
-      trial
-          .figures()
-          .putObject("new_replica")
-          .put("name", node)
-          .put("serves_after_s", seconds(over - start))
-          .put("proves_after_s", seconds(trial.now() - start));
+      times.put("serves_after_s", seconds(over - newReplicaStart));
+      takeStatement(node);
+      times.put("statement_after_s", seconds(trial.now() - newReplicaStart));
+      takeReceipt(node);
+      times.put("proves_after_s", seconds(trial.now() - newReplicaStart));
+      trial.note("the new replica: " + times);
     }
     trial.letBacklogClear();
     settings.hold(0.1);
@@ -120,9 +124,34 @@ final class DesignSize {
         .put("wait_max_ms", timeline.longestWaitMillis(start, end));
   }
 
-  private void proveOn(String node) {
-    trial.note("taking a statement and a receipt from " + node);
-    proof.errorsOf(node, PATIENCE).forEach(trial::fail);
+  /** Begins the new replica's times. They count from its own start, as an operator may be slow. */
+  private ObjectNode awaitCopy(String node) {
+    Await.until(
+        node + " to have a state",
+        PATIENCE,
+        () -> {
+          Optional<NodeStatus> status = nodes.status(node);
+          status.ifPresent(
+              own -> newReplicaStart = trial.now() - own.getCounters().getUptimeMs() * 1_000_000);
+          return !trial.isClean()
+              || status.filter(own -> own.getApplied().getSeqno() > 0).isPresent();
+        });
+    trial.note(node + " has a state");
+    return trial
+        .figures()
+        .putObject("new_replica")
+        .put("name", node)
+        .put("copied_after_s", seconds(trial.now() - newReplicaStart));
+  }
+
+  private void takeStatement(String node) {
+    trial.note("taking a statement from " + node);
+    proof.statementError(node, PATIENCE).ifPresent(trial::fail);
+  }
+
+  private void takeReceipt(String node) {
+    trial.note("taking a receipt from " + node);
+    proof.receiptError(node, PATIENCE).ifPresent(trial::fail);
   }
 
   /**

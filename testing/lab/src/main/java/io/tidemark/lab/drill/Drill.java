@@ -12,6 +12,8 @@ import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.load.ExampleApplication;
+import io.tidemark.lab.load.measure.Tally;
+import io.tidemark.lab.load.report.Figures;
 import io.tidemark.lab.load.report.Report;
 import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.server.config.NodeConfig;
@@ -71,7 +73,9 @@ public enum Drill {
   private Report run(Settings settings, ClusterOptions options) throws IOException {
     requireKnownFaults(settings);
     if (this == DESIGN_SIZE) {
-      options.requireRoom(settings.accounts(), SHORT_DETAILS_BYTES);
+      Traffic traffic = traffic(settings);
+      traffic.take(settings.traffic());
+      options.requireRoom(settings.accounts(), traffic.detailsBytes);
     }
     settings.progress().accept("starting " + settings.voters() + " nodes");
     try (var _ = CoreShares.deal(settings, options);
@@ -103,6 +107,9 @@ public enum Drill {
    */
   public static Report observe(Path clusterFile, Settings settings) throws IOException {
     Supplier<ClusterFile> cluster = ClusterFile.follow(clusterFile);
+    if (!settings.placement().isFirst()) {
+      return assist("observe", cluster.get(), new Traffic(), 1, settings);
+    }
     try (var nodes = new Nodes(cluster);
         var trial = new Trial("observe", cluster, nodes, new Traffic(), 1, settings)) {
       trial.note(
@@ -121,6 +128,10 @@ public enum Drill {
       if (!nodes.awaitStatus(nodes.awaitLeader()).hasArchive()) {
         throw new IllegalArgumentException(DESIGN_SIZE + " needs a cluster that has an archive");
       }
+      if (!settings.placement().isFirst()) {
+        Traffic traffic = DESIGN_SIZE.traffic(settings);
+        return assist(DESIGN_SIZE.toString(), cluster.get(), traffic, ORDINARY_SHARE, settings);
+      }
       try (Trial trial = DESIGN_SIZE.begin(cluster, nodes, settings)) {
         try {
           new DesignSize(trial, nodes, new Crew.Operator(trial, nodes), settings).play();
@@ -129,6 +140,22 @@ public enum Drill {
         }
         return judge(trial, nodes);
       }
+    }
+  }
+
+  /** A further driver only plays its banks. The first one's report has what they saw. */
+  private static Report assist(
+      String name, ClusterFile cluster, Traffic traffic, double warmShare, Settings settings)
+      throws IOException {
+    try (var driver = new Driver(cluster, traffic, settings)) {
+      settings.progress().accept("waiting for the first driver");
+      var _ = driver.start(warmShare, _ -> {});
+      settings.progress().accept("playing %d banks".formatted(driver.load.banks().size()));
+      Tally tally = driver.stop();
+      driver.handOver(tally);
+      var report = new Report(name, "tidemark", settings.seed(), driver.load.violations());
+      report.summary().set("load", Figures.counts(tally));
+      return report;
     }
   }
 

@@ -1,9 +1,11 @@
 package io.tidemark.lab.drill;
 
 import io.tidemark.admin.Await;
+import io.tidemark.lab.load.Placement;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +20,8 @@ import java.util.function.Consumer;
  * @param asksForPending whether every transfer of the load takes its Pending ID first
  * @param full whether every bank follows its events, and a local cluster has an archive
  * @param faults the faults that grey or design-size plays, in this order; all of them if empty
+ * @param traffic the traffic's options that differ from the drill's own, named without dashes
+ * @param placement which of the drivers this is; only the first causes faults and judges
  * @param evidence where the record and the nodes' logs are kept if anything was wrong
  * @param progress takes a line for each step
  */
@@ -32,6 +36,9 @@ public record Settings(
     boolean asksForPending,
     boolean full,
     List<String> faults,
+    Map<String, String> traffic,
+    Placement placement,
+    boolean comparesReplicas,
     long seed,
     Path evidence,
     Consumer<String> progress) {
@@ -43,6 +50,9 @@ public record Settings(
     }
     if (coresEach < 0) {
       throw new IllegalArgumentException("--cores cannot be below zero");
+    }
+    if (traffic.containsKey("accounts")) {
+      throw new IllegalArgumentException("give the accounts with --accounts, not in --traffic");
     }
     if (voters < 3) {
       throw new IllegalArgumentException("a drill needs at least three nodes");

@@ -12,13 +12,10 @@ import io.tidemark.lab.history.History;
 import io.tidemark.lab.history.check.Checker;
 import io.tidemark.lab.history.check.Violation;
 import io.tidemark.lab.history.probe.Probes;
-import io.tidemark.lab.load.BankEvents;
 import io.tidemark.lab.load.Load;
 import io.tidemark.lab.load.NamedLimits;
 import io.tidemark.lab.load.PaymentProof;
-import io.tidemark.lab.load.check.EventTally;
 import io.tidemark.lab.load.drive.Drive;
-import io.tidemark.lab.load.drive.Schedule;
 import io.tidemark.lab.load.drive.Settled;
 import io.tidemark.lab.load.measure.Tally;
 import io.tidemark.lab.load.measure.Timeline;
@@ -46,11 +43,7 @@ final class Trial implements AutoCloseable {
   /** Long enough to see whether the last backlog clears. */
   private static final Duration COOL_DOWN = Duration.ofSeconds(2);
 
-  /** A connection for every twenty writes a second, as 2,000 are for 40,000. */
-  private static final int WRITES_PER_CONNECTION = 20;
-
   private static final Duration BACKLOG_PATIENCE = Duration.ofSeconds(20);
-  private static final int MOST_CONNECTIONS = 2_000;
 
   /** A node has this long for its digest, for each so many accounts. */
   private static final Duration DIGEST_TIME = Duration.ofMinutes(5);
@@ -63,11 +56,11 @@ final class Trial implements AutoCloseable {
   final Probes probes;
 
   private final Settings settings;
+  private final Driver driver;
   private final Drive drive;
   private final Report report;
   private final CommitSampler sampler = new CommitSampler(history);
   private final List<Consumer<Timeline>> measurements = new ArrayList<>();
-  private final @Nullable BankEvents bankEvents;
   private final Delays delays;
   private final AtomicReference<PaymentProof.@Nullable Paid> firstPaid = new AtomicReference<>();
   private final long originNanos;
@@ -87,37 +80,24 @@ final class Trial implements AutoCloseable {
       Settings settings)
       throws IOException {
     this.settings = settings;
-    int connections = Math.min(MOST_CONNECTIONS, settings.rate() / WRITES_PER_CONNECTION);
-    if (settings.asksForPending()) {
-      traffic.followedPercent = 100;
-    }
-    traffic.accounts = settings.accounts();
-    traffic.banks = Math.clamp(connections / nodes.names().size(), 20, traffic.banks);
-    load = Load.connect(cluster.get(), traffic, settings.seed(), connections);
+    driver = new Driver(cluster.get(), traffic, settings);
+    load = driver.load;
     report = new Report(name, "tidemark", settings.seed(), load.violations());
     figures()
         .put("voters", nodes.names().size())
         .put("accounts", settings.accounts())
-        .put("rate", settings.rate());
+        .put("rate", settings.rate())
+        .put("drivers", load.placement().count());
     timed("accounts_opened_in_s", () -> load.openAccounts(settings.progress()));
     timed("books_read_in_s", load::markStart);
     load.watch().listen(limits::record);
-    bankEvents = settings.full() ? new BankEvents(load) : null;
-    delays = new Delays(bankEvents);
     probes = new Probes(cluster, nodes, history, settings.seed());
     probes.start();
-    Duration warmUp = settings.warmUp();
-    drive =
-        load.start(
-            Schedule.warmUp(settings.rate() * warmShare, warmUp)
-                .then(settings.rate(), Duration.ofDays(1)),
-            sampler
-                .andThen(delays)
-                .andThen(this::keepFirstPayment)
-                .andThen(bankEvents == null ? _ -> {} : bankEvents::expect));
+    drive = driver.start(warmShare, sampler.andThen(this::keepFirstPayment));
+    delays = driver.delays();
     originNanos = System.nanoTime() - drive.elapsedNanos();
     note("warming up to " + Math.round(settings.rate() * warmShare) + " writes a second");
-    Await.sleep(warmUp);
+    Await.sleep(settings.warmUp().minusNanos(now()));
     startNanos = now();
   }
 
@@ -238,18 +218,17 @@ final class Trial implements AutoCloseable {
     Await.sleep(COOL_DOWN);
     long endNanos = now();
     note("stopping the load");
-    drive.stop();
-    Tally tally = drive.await();
+    Tally tally = driver.stop();
     sampler.flush();
     note("settling what the probes left open");
-    probes.settle(
-        DIGEST_TIME.multipliedBy(Math.ceilDiv(settings.accounts(), ACCOUNTS_IN_DIGEST_TIME)));
-    if (bankEvents != null) {
-      note("checking the banks' events");
-      EventTally.errors(List.of(bankEvents.unheard())).forEach(this::fail);
+    probes.settle();
+    note("checking the banks' events");
+    driver.handOver(tally);
+    if (settings.comparesReplicas()) {
+      note("comparing the replicas");
+      timed("compared_in_s", () -> probes.compare(digestTime()));
     }
     note("checking the books");
-    load.checkRevisions();
     try {
       load.checkBooks(tally);
     } catch (TidemarkException e) {
@@ -272,10 +251,11 @@ final class Trial implements AutoCloseable {
   @Override
   public void close() {
     probes.close();
-    if (bankEvents != null) {
-      bankEvents.close();
-    }
-    load.close();
+    driver.close();
+  }
+
+  private Duration digestTime() {
+    return DIGEST_TIME.multipliedBy(Math.ceilDiv(settings.accounts(), ACCOUNTS_IN_DIGEST_TIME));
   }
 
   private void keepEvidence(List<Violation> violations) throws IOException {

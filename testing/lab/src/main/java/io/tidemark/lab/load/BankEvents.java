@@ -74,6 +74,22 @@ public final class BankEvents implements AutoCloseable {
     return all;
   }
 
+  /** The delays of each phase by its beginning, once all events are in. */
+  public NavigableMap<Long, Waits> delaysByPhase() {
+    catchUp();
+    synchronized (this) {
+      return new TreeMap<>(delays);
+    }
+  }
+
+  /** Counts another driver's delays in the phase that this time is in. */
+  public synchronized void addDelays(long nanos, Waits more) {
+    Map.Entry<Long, Waits> phase = delays.floorEntry(nanos);
+    if (phase != null) {
+      phase.getValue().add(more);
+    }
+  }
+
   /** What was expected and not heard, once all events are in. */
   public EventTally.Unheard unheard() {
     catchUp();

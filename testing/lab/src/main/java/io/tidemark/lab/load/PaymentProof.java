@@ -16,9 +16,8 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Payment;
 import io.tidemark.ledger.Statements;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Asks one node, as the payer, for the statement and the receipt of a payment of the load. */
@@ -41,22 +40,27 @@ public final class PaymentProof {
     pinned = load.admin().receipts().policy();
   }
 
-  /** What is wrong with the node's answers. It waits while the node says to ask again. */
-  public List<String> errorsOf(String node, Duration patience) {
+  /** What is wrong with the node's statement. It waits while the node says to ask again. */
+  public Optional<String> statementError(String node, Duration patience) {
+    return errorOf("statement", node, patience, this::isInStatement);
+  }
+
+  /** The same for its receipt. */
+  public Optional<String> receiptError(String node, Duration patience) {
+    return errorOf("receipt", node, patience, this::isInReceipt);
+  }
+
+  private Optional<String> errorOf(
+      String kind, String node, Duration patience, Predicate<TidemarkClient> showsPayment) {
     var payer = new Principal(Population.name(transfer.from().bank()), Role.MEMBER);
     String region = load.cluster().node(node).region();
-    List<String> errors = new ArrayList<>();
     try (TidemarkClient client = load.clients().pinned(region, payer, node).build()) {
-      if (!insist("a statement from " + node, patience, () -> isInStatement(client))) {
-        errors.add("the statement from %s lacks %s, or has it wrong".formatted(node, id));
-      }
-      if (!insist("a receipt from " + node, patience, () -> isInReceipt(client))) {
-        errors.add("the receipt from %s for %s is not of what was paid".formatted(node, id));
-      }
+      return insist("a " + kind + " from " + node, patience, () -> showsPayment.test(client))
+          ? Optional.empty()
+          : Optional.of("the %s from %s lacks %s, or has it wrong".formatted(kind, node, id));
     } catch (TidemarkException e) {
-      errors.add("%s could not prove %s: %s".formatted(node, id, e.getMessage()));
+      return Optional.of("%s gave no %s of %s: %s".formatted(node, kind, id, e.getMessage()));
     }
-    return errors;
   }
 
   private boolean isInStatement(TidemarkClient client) {

@@ -21,16 +21,30 @@ class DelaysTest {
   void aWriteCountsWhereItWasDueHoweverLateItWasSentOrAnswered() {
     delays.beginSpanAt(1_000 * MILLI);
     delays.beginSpanAt(2_000 * MILLI);
-    settle(900, 9_000);
-    settle(1_900, 2_620);
+    settle(delays, 900, 9_000);
+    settle(delays, 1_900, 2_620);
 
     assertThat(between(1_000, 2_000).path("excess_p99_ms").asDouble()).isCloseTo(700, within(1.0));
     assertThat(between(2_000, 3_000).path("excess_p99_ms").isNull()).isTrue();
     assertThat(between(1_000, 2_000).path("event_delay_p99_ms").isNull()).isTrue();
   }
 
+  @Test
+  void anotherDriversDelayIsNeverChargedToTheSpanBeforeItsOwn() {
+    var other = new Delays(null);
+    other.sliceFrom(70_000 * MILLI);
+    settle(other, 71_900, 72_620);
+    delays.beginSpanAt(1_000 * MILLI);
+    delays.beginSpanAt(1_800 * MILLI);
+
+    delays.add(other.slicesSince(70_000 * MILLI), 0);
+
+    assertThat(between(1_000, 1_800).path("excess_p99_ms").isNull()).isTrue();
+    assertThat(between(1_800, 3_000).path("excess_p99_ms").asDouble()).isCloseTo(700, within(7.0));
+  }
+
   /** The write is sent half a second late, and has a floor of 20 ms. */
-  private void settle(long dueMillis, long answeredMillis) {
+  private static void settle(Delays delays, long dueMillis, long answeredMillis) {
     var order = new Order.Transfer(new Account(0, 1), new Account(1, 1), 5, "");
     var answer = new Target.Committed(new TxId(1, 1), null);
     long due = dueMillis * MILLI;

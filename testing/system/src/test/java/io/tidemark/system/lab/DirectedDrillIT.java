@@ -2,6 +2,7 @@ package io.tidemark.system.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.Json;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
@@ -45,6 +46,26 @@ class DirectedDrillIT {
       assertThat(result.exitCode()).isOne();
       assertThat(result.output())
           .contains("\"violations\":1,", other + " has died", "\"proves_after_s\"");
+    }
+  }
+
+  @Test
+  void theFirstOfTwoDriversChecksTheBooksAndEventsOfBoth() throws IOException {
+    try (LocalCluster cluster =
+        LocalCluster.options().voters(3).small().archiveInFolder(null).start()) {
+      String command =
+          "tidemark drill observe --full --seconds 2 --traffic message-bytes=16,long-messages=0"
+              + " --drivers east,west --cluster "
+              + cluster.folder().clusterFile()
+              + Drills.LIGHT;
+      try (Shell.Job first = new Shell(folder).start(command + " --driver 0");
+          Shell.Job second = new Shell(folder).start(command + " --driver 1")) {
+        long ofBoth = Drills.verdict(first.finish()).at("/load/committed").asLong();
+        String report = second.finish().succeeded().lines().toList().getLast();
+
+        assertThat(Json.MAPPER.readTree(report).at("/load/committed").asLong())
+            .isBetween(1L, ofBoth / 2);
+      }
     }
   }
 }

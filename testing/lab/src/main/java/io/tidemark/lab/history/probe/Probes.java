@@ -28,20 +28,17 @@ public final class Probes implements AutoCloseable {
 
   private static final Duration RARE = Duration.ofMillis(200);
 
-  private final History history;
-  private final Nodes admin;
   private final Nodes member;
   private final Habits habits = new Habits();
   private final SplittableRandom seeds;
   private final List<Line> lines;
+  private final Settlement settlement;
   private final List<CompletableFuture<?>> running = new ArrayList<>();
   private volatile boolean stopped;
 
   /** Becomes a new member of a cluster that takes writes, and opens that member's accounts. */
   public Probes(Supplier<ClusterFile> cluster, Nodes admin, History history, long seed)
       throws IOException {
-    this.history = history;
-    this.admin = admin;
     seeds = new SplittableRandom(seed);
     // Not from the seed: a second run on one cluster must start from nothing, as the model does.
     var encoding =
@@ -51,6 +48,7 @@ public final class Probes implements AutoCloseable {
             cluster,
             cluster.get().authority().issue(new Principal(encoding.member(), Role.MEMBER)));
     lines = member.names().stream().map(node -> new Line(node, member, encoding, history)).toList();
+    settlement = new Settlement(history, lines, admin);
     admin.stub(admin.awaitLeader(), Duration.ofSeconds(30)).write(encoding.openAccounts());
   }
 
@@ -82,10 +80,15 @@ public final class Probes implements AutoCloseable {
   }
 
   /** Stops the probes, and has every node, which must be healthy, answer all that is still open. */
-  public void settle(Duration digestDeadline) {
+  public void settle() {
     stopped = true;
     running.forEach(CompletableFuture::join);
-    new Settlement(history, lines, admin, digestDeadline).run();
+    settlement.run();
+  }
+
+  /** Has every node that answered {@link #settle} give the digest of its state. */
+  public void compare(Duration deadline) {
+    settlement.compare(deadline);
   }
 
   @Override

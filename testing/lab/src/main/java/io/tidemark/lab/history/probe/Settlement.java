@@ -38,18 +38,16 @@ final class Settlement {
   private final History history;
   private final List<Line> lines;
   private final Nodes admin;
-  private final Duration digestDeadline;
 
   /**
    * The nodes that have been waited for in vain. That is a violation, and they are asked no more.
    */
   private final Set<Line> silent = ConcurrentHashMap.newKeySet();
 
-  Settlement(History history, List<Line> lines, Nodes admin, Duration digestDeadline) {
+  Settlement(History history, List<Line> lines, Nodes admin) {
     this.history = history;
     this.lines = lines;
     this.admin = admin;
-    this.digestDeadline = digestDeadline;
   }
 
   void run() {
@@ -60,10 +58,14 @@ final class Settlement {
     inParallel(inDoubt(events), this::finish);
     inParallel(
         lines, line -> List.of(Event.Scope.values()).forEach(scope -> readLast(line, scope)));
+  }
+
+  void compare(Duration deadline) {
     answering().stream()
         .findFirst()
         .flatMap(line -> readLast(line, Event.Scope.REGISTERS))
-        .ifPresent(read -> inParallel(answering(), line -> digest(line.node(), read.asOf())));
+        .ifPresent(
+            read -> inParallel(answering(), line -> digest(line.node(), read.asOf(), deadline)));
   }
 
   /** A term's IDs are Committed up to a point and Invalid beyond, so a binary search covers all. */
@@ -129,11 +131,11 @@ final class Settlement {
         () -> line.read(new Question(scope, Event.View.LINEARIZABLE, null, null)));
   }
 
-  private void digest(String node, TxId at) {
+  private void digest(String node, TxId at, Duration deadline) {
     long start = history.now();
     try {
       var request = DigestRequest.newBuilder().setAt(Wire.version(at)).build();
-      byte[] hash = admin.stub(node, digestDeadline).digest(request).getDigest().toByteArray();
+      byte[] hash = admin.stub(node, deadline).digest(request).getDigest().toByteArray();
       history.add(new Event.Digest(history.since(node, start), at, HexFormat.of().formatHex(hash)));
     } catch (StatusRuntimeException e) {
       history.add(new Event.Unanswered(history.since(node, start), "a digest: " + e.getMessage()));

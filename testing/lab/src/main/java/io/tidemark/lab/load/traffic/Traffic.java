@@ -1,6 +1,7 @@
 package io.tidemark.lab.load.traffic;
 
 import io.tidemark.api.Role;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -208,6 +209,17 @@ public final class Traffic implements Cloneable {
   /** Likewise, but at least a quarter of the writes contend, and the largest bank is far away. */
   public String contend(long seed, Predicate<String> given) {
     return take(Variation.draw(seed, true), given);
+  }
+
+  /** Sets these options of the command line, which are named without their dashes. */
+  public void take(Map<String, String> options) {
+    var shape = new LinkedHashMap<String, String>();
+    options.forEach((name, value) -> shape.put("--" + name, value));
+    try {
+      var _ = take(shape, _ -> false);
+    } catch (CommandLine.ParameterException e) {
+      throw new IllegalArgumentException("in the traffic's options: " + e.getMessage(), e);
+    }
   }
 
   private String take(Map<String, String> shape, Predicate<String> given) {

@@ -1,4 +1,4 @@
-package io.tidemark.lab.bench;
+package io.tidemark.lab.load;
 
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
@@ -8,9 +8,8 @@ import io.tidemark.api.Row;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
-import io.tidemark.lab.load.Load;
-import io.tidemark.lab.load.Placement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -19,9 +18,12 @@ import java.util.stream.IntStream;
  * Keeps a run's drivers in step through the store itself, so that they need no other way to reach
  * each other. All make the same exchanges in the same order, under keys named for the run's seed.
  */
-final class Rendezvous {
+public final class Rendezvous {
   /** The first driver may load hundreds of millions of accounts while the others wait. */
   private static final Duration PATIENCE = Duration.ofHours(2);
+
+  /** Time for every driver to hear of a start before it comes. */
+  private static final Duration NOTICE = Duration.ofSeconds(2);
 
   private static final Duration POLL = Duration.ofMillis(100);
   private static final int PART_BYTES = Limits.VALUE_BYTES / 2;
@@ -31,7 +33,7 @@ final class Rendezvous {
   private final String run;
   private int step;
 
-  Rendezvous(TidemarkClient admin, Placement placement, long seed) {
+  public Rendezvous(TidemarkClient admin, Placement placement, long seed) {
     this.admin = admin;
     this.placement = placement;
     run = "run/" + seed + "/";
@@ -42,7 +44,7 @@ final class Rendezvous {
   }
 
   /** Gives the others a value, and waits for theirs. The list is in the order of the drivers. */
-  <T> List<T> exchange(T mine, Class<T> type) {
+  public <T> List<T> exchange(T mine, Class<T> type) {
     if (placement.count() == 1) {
       return List.of(mine);
     }
@@ -55,8 +57,23 @@ final class Rendezvous {
     return all;
   }
 
+  /** Refuses to go on unless every driver has these options. */
+  public void requireSame(Object options) {
+    if (exchange(Json.write(options), Bytes.class).stream().distinct().count() > 1) {
+      throw new IllegalArgumentException("the drivers were given different options");
+    }
+  }
+
+  /** How long from now all drivers start, by their wall clocks. */
+  public Duration agreeOnStart() {
+    Duration notice = placement.count() > 1 ? NOTICE : Duration.ofMillis(100);
+    long proposal = Instant.now().plus(notice).toEpochMilli();
+    long start = exchange(proposal, Long.class).stream().reduce(proposal, Math::max);
+    return Duration.between(Instant.now(), Instant.ofEpochMilli(start));
+  }
+
   /** Tells the others not to wait for this driver. */
-  void abandon() {
+  public void abandon() {
     if (placement.count() > 1) {
       Write note =
           Write.put(
