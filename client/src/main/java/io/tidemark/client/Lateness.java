@@ -43,9 +43,9 @@ final class Lateness {
     return leastNanos;
   }
 
-  /** The way to another leader may be longer. */
+  /** The way to another leader may be longer. But an overload's waits must not pass for it. */
   void forgetLeast() {
-    leastNanos = timeoutNanos();
+    leastNanos = Math.min(timeoutNanos(), FIRST_NANOS);
   }
 
   /** How much longer than usual an answer may take. */

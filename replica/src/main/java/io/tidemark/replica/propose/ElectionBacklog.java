@@ -6,6 +6,9 @@ package io.tidemark.replica.propose;
  * <p>Identities normally take turns, so that a backlog falls on whoever caused it. Nobody caused
  * this one. With turns, the largest bank would wait until all the others had been served, and so
  * several times as long as the leader was away (journal/failover-at-the-peak.md).
+ *
+ * <p>The node also draws in what its clients would hold back, unless it was overloaded before. They
+ * then hold far more than an election causes (journal/overload.md).
  */
 final class ElectionBacklog {
   /** A leader that owes an answer for this long is likely to be lost. */
@@ -25,14 +28,33 @@ final class ElectionBacklog {
   /** Credit comes back once in a round trip, so a node beyond this needs more for the same rate. */
   private static final double NEAR_NANOS = 20_000_000;
 
+  /** A node that has been full for this long is overloaded. A leader that falters goes sooner. */
+  private static final long OVERLOAD_NANOS = 1_000_000_000;
+
+  /** Clients hold back from a full node, so its queue runs dry now and then for up to this long. */
+  private static final long LULL_NANOS = 250_000_000;
+
+  private long fullSinceNanos;
+  private long lastFullNanos = Long.MIN_VALUE / 2;
+  private volatile boolean drawsIn;
   private long waitedNanos;
   private boolean hasHadLeader;
   private long electedNanos = Long.MIN_VALUE / 2;
-  private volatile boolean on;
+  private boolean on;
 
-  /** Any thread may ask. */
   boolean isOn() {
     return on;
+  }
+
+  /** Whether writes are to wait here, to keep their places, and not in clients. Any thread may ask. */
+  boolean drawsIn() {
+    return drawsIn;
+  }
+
+  /** Notes that the node tells its clients that it is full. */
+  void noteFull(long nowNanos) {
+    fullSinceNanos = nowNanos - lastFullNanos > LULL_NANOS ? nowNanos : fullSinceNanos;
+    lastFullNanos = nowNanos;
   }
 
   /**
@@ -57,7 +79,7 @@ final class ElectionBacklog {
   void onNewLeader(long nowNanos) {
     if (hasHadLeader) {
       electedNanos = nowNanos;
-      on = true;
+      set(true, nowNanos);
     }
     hasHadLeader = true;
   }
@@ -69,6 +91,15 @@ final class ElectionBacklog {
     waitedNanos = on ? queue.longestWaitNanos(contact.nowNanos()) : 0;
     boolean stands = waitedNanos > WriteQueue.LATE_NANOS;
     boolean goesOn = on && sinceNanos < (stands ? LONGEST_NANOS : SHORTEST_NANOS);
-    on = isLost || goesOn;
+    set(isLost || goesOn, contact.nowNanos());
+  }
+
+  private void set(boolean next, long nowNanos) {
+    if (next != on) {
+      boolean isOverloaded =
+          nowNanos - lastFullNanos <= LULL_NANOS && lastFullNanos - fullSinceNanos > OVERLOAD_NANOS;
+      drawsIn = next && !isOverloaded;
+      on = next;
+    }
   }
 }

@@ -422,7 +422,10 @@ public final class Proposer implements WriteFlow {
     writeQueue.noteLate(nowNanos);
     electionBacklog.update(contact, writeQueue);
     // Clients hold their writes back from a full node, and those would lose their places.
-    saturated = !electionBacklog.isOn() && writeQueue.hasLateStart(nowNanos);
+    saturated = !electionBacklog.drawsIn() && writeQueue.hasLateStart(nowNanos);
+    if (saturated) {
+      electionBacklog.noteFull(nowNanos);
+    }
     commitWaits = writeQueue.commitWaits();
     gathering =
         Gathering.of(writeQueue.leastCommitNanos(), contact.spacingNanos(), host.loadPercent());

@@ -60,7 +60,7 @@ public final class Share implements QueuedWrites {
 
   @Override
   public boolean isCatchingUp() {
-    return electionBacklog.isOn();
+    return electionBacklog.drawsIn();
   }
 
   @Override

@@ -236,6 +236,27 @@ class WritePathTest {
   }
 
   @Test
+  void aNodeThatWasOverloadedBeforeAnElectionStaysFullThroughIt() {
+    var s = new Scenario(3);
+    Machine lost = s.leader();
+    Machine survivor = follower(s);
+    survivor.slowRuns(World.MS);
+    List<Attempt> backlog = write(s, survivor, 10_000, false, Kind.PLAIN);
+    Proposer proposer = survivor.running().service().proposer();
+    s.run(ofMillis(1200));
+
+    lost.kill();
+    s.await("it to be missed", () -> survivor.running().replicaStatus().leader() == null);
+    s.run(ofMillis(10));
+    assertThat(proposer.isSaturated()).isTrue();
+    var _ = s.leaderAmong(s.allBut(lost));
+    s.run(ofMillis(100));
+
+    assertThat(backlog.getLast().over()).isFalse();
+    assertThat(proposer.isSaturated()).isTrue();
+  }
+
+  @Test
   void identitiesTakeTurnsAgainOnceAnElectionsBacklogIsGone() {
     var s = new Scenario(3);
     Machine lost = s.leader();
