@@ -14,6 +14,8 @@ public interface QueuedWrites {
    */
   boolean isOverloaded();
 
-  /** Whether they wait only because of a change of leader, and will be served in order of arrival. */
+  /**
+   * Whether they wait only because of a change of leader, and will be served in order of arrival.
+   */
   boolean isCatchingUp();
 }

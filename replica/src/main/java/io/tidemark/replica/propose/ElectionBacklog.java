@@ -46,7 +46,9 @@ final class ElectionBacklog {
     return on;
   }
 
-  /** Whether writes are to wait here, to keep their places, and not in clients. Any thread may ask. */
+  /**
+   * Whether writes are to wait here, to keep their places, and not in clients. Any thread may ask.
+   */
   boolean drawsIn() {
     return drawsIn;
   }

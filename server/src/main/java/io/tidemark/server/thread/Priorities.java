@@ -45,6 +45,7 @@ public final class Priorities {
 
   private int periodsWanted;
   private int periodsBarred;
+  private int periodsUntilRaise;
 
   Priorities() {}
 
@@ -64,10 +65,22 @@ public final class Priorities {
     return periodsWanted > 0 && periodsBarred == 0;
   }
 
+  /**
+   * Takes one period's usage, and says whether to put the core threads first now. Once is not
+   * enough: a node makes them anew when it is founded or repaired, and is busy before that.
+   */
+  boolean raises(CoreUsage usage) {
+    periodsUntilRaise = Math.max(0, periodsUntilRaise - 1);
+    if (periodsUntilRaise > 0 || !isBusy(usage)) {
+      return false;
+    }
+    periodsUntilRaise = STEADY_PERIODS;
+    return true;
+  }
+
   private static void run(LongSupplier processNanos, BooleanSupplier drainIsBehind) {
     var rule = new Priorities();
     boolean inUse = false;
-    boolean isRaised = false;
     try {
       CoreUsage before = CoreUsage.read(processNanos.getAsLong());
       if (!Scheduler.mayLeaveIdleClass()) {
@@ -79,8 +92,7 @@ public final class Priorities {
         Uninterruptibles.sleepUninterruptibly(PERIOD);
         CoreUsage now = CoreUsage.read(processNanos.getAsLong());
         boolean wanted = rule.choose(now.since(before), drainIsBehind.getAsBoolean());
-        if (!isRaised && isBusy(now.since(before))) {
-          isRaised = true;
+        if (rule.raises(now.since(before))) {
           FOREMOST.forEach(name -> Scheduler.setNiceness(name, FOREMOST_NICENESS));
         }
         before = now;

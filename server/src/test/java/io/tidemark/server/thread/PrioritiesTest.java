@@ -42,6 +42,16 @@ class PrioritiesTest {
   }
 
   @Test
+  void coreThreadsThatAreMadeAfterABusyStartAreRaisedAtTheNextLoad() {
+    var quiet = new CoreUsage(10, 12, 88, 0);
+
+    assertThat(rule.raises(BUSY)).isTrue();
+    assertThat(rule.raises(BUSY)).isFalse();
+    assertThat(Stream.generate(() -> rule.raises(quiet)).limit(20)).containsOnly(false);
+    assertThat(rule.raises(BUSY)).isTrue();
+  }
+
+  @Test
   void aNodeThatSharesItsMachineWithBusierProcessesNeverUsesTheIdleClass() {
     assertThat(choices(new CoreUsage(35, 80, 20, 0), 20)).containsOnly(false);
   }
