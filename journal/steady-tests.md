@@ -147,3 +147,12 @@ Busy loops did not provoke it in 24 runs. A fake node that slept over its first 
 
 Those tests keep their real threads and sockets, and now have a `SteppedClock`. It stands still until the test lets time pass, and then goes from timer to timer, each time after a ping of its own has shown that no message is on its way.
 With nodes that sleep for 3 s, all 73 pass. Longer limits in the client were no option, as the tests would then have run other settings than users do.
+
+## Four more from one check at a load of 200
+
+| Test | Cause | Cure |
+| --- | --- | --- |
+| `UpkeepTest.deletedValuesGiveTheirDiskBack` | Not the load. An engine ends its first buffer at a random fill, so that replicas do not flush together. That decided which values shared a file. In a sweep, 3 fills of 22 left 3.6 to 4.1 MB dead, which the engine tolerates and the test does not | The fill is drawn from the engine's clock, which the tests control. Each of them now gets the same files in every run |
+| `LogArchiveIT` | By reading, it took the archive away as soon as the restarted nodes answered. They had not yet read it, and rightly elected nobody | It waits until they take writes |
+| `PeerLoopTest`, found by reading | A task that the test posted during a turn ran in that turn, on the thread that had just given the duty away. It failed once in 300 runs on one core | A turn takes only the tasks that it began with |
+| `PaceTest`, found by reading | The test and the code each read the real clock, and had to agree within 500 ms | The time is an argument |

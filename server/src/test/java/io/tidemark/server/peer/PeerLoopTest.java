@@ -29,8 +29,9 @@ class PeerLoopTest {
     loop.assign(
         () -> {
           mostInTurn.accumulateAndGet(inTurn.incrementAndGet(), Math::max);
-          for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
-            task.run();
+          // A task that is posted during a turn must show who has the next one.
+          for (int posted = tasks.size(); posted > 0; posted--) {
+            tasks.remove().run();
           }
           inTurn.decrementAndGet();
           return Duration.ofHours(1).toNanos();

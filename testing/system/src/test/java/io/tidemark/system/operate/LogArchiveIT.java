@@ -140,6 +140,8 @@ class LogArchiveIT {
         shell.ok("sh -c 'rm %s.snapshot/log/born-*'".formatted(node));
       }
       cluster.start(nodes);
+      // After a power cut, they elect nobody until they have read the archive.
+      cluster.nodes().awaitHealthy(nodes);
 
       Files.move(archive, folder.resolve("away"));
       fill(admin, 100);

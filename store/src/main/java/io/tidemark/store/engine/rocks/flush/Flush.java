@@ -83,7 +83,10 @@ final class Flush {
     this.head = head;
     // In half the time that it took to fill, so that it ends well before the next one is full.
     this.pace =
-        new Pace(buffer.flushedBytes(head.isNewestFormat()), buffer.nanosSinceFirstWrite() / 2);
+        new Pace(
+            buffer.flushedBytes(head.isNewestFormat()),
+            buffer.nanosSinceFirstWrite() / 2,
+            System.nanoTime());
   }
 
   WriteBuffer buffer() {

@@ -20,10 +20,10 @@ import io.tidemark.store.engine.rocks.values.ValueMove;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -71,8 +71,12 @@ public final class Flusher implements AutoCloseable {
 
   private volatile StateHeader durable;
 
-  /** Replicas write the same bytes. Ending the first buffer early keeps their flushes apart. */
-  private double fullAt = ThreadLocalRandom.current().nextDouble(0.1, 1);
+  /**
+   * Replicas write the same bytes. Ending the first buffer early keeps their flushes apart. How
+   * early is drawn from the clock, so a test that controls the clock gets the same files in every
+   * run.
+   */
+  private double fullAt;
 
   public Flusher(
       Database database,
@@ -93,6 +97,7 @@ public final class Flusher implements AutoCloseable {
     this.values = values;
     this.written = written;
     this.clock = clock;
+    this.fullAt = new SplittableRandom(clock.instant().hashCode()).nextDouble(0.1, 1);
     this.buffers = new BufferPool(bufferBytes);
     this.beforeFlush = beforeFlush;
     this.durable = written.get();

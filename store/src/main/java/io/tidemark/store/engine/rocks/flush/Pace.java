@@ -19,11 +19,12 @@ final class Pace {
   private final CountDownLatch hurried = new CountDownLatch(1);
   private final long endNanos;
   private long leftBytes;
-  private long dueNanos = System.nanoTime();
+  private long dueNanos;
 
-  Pace(long bytes, long nanos) {
+  Pace(long bytes, long nanos, long nowNanos) {
     leftBytes = bytes;
-    endNanos = dueNanos + nanos;
+    dueNanos = nowNanos;
+    endNanos = nowNanos + nanos;
   }
 
   void hurry() {

@@ -11,8 +11,8 @@ class PaceTest {
   @Test
   void aFlushThatHasLostTimeStillRestsOftenAndEndsOnTime() {
     long allowedNanos = Duration.ofSeconds(4).toNanos();
-    long startNanos = System.nanoTime();
-    var pace = new Pace(1000L * Pace.STEP_BYTES, allowedNanos);
+    long startNanos = 7;
+    var pace = new Pace(1000L * Pace.STEP_BYTES, allowedNanos, startNanos);
     long nowNanos = startNanos + Duration.ofSeconds(1).toNanos();
     int longestTurn = 0;
 
