@@ -26,7 +26,7 @@ The main code of `store`, `replica`, `server`, `consensus` and `log` was searche
 | --- | --- | --- |
 | `AppendedRows`, for the tree, the index and `AppendsChunk` | 262,144 or a million transactions | 8 to 32 MiB |
 | Reads of the node's log and of the archive's chunks | | The caller's bound, counted unpacked |
-| `Archiver`'s chunks | Up to 4 at once, by the heap | 8 MiB each, which stay packed |
+| `Archiver`'s chunks | Up to 4 at once, by the heap; [more for a distant bucket](distant-buckets.md) | 8 MiB each, which stay packed |
 | The archive's caches of chunks and of ranges | | 64 and 32 MiB |
 | A state copy | 24 chunks in flight | 1 MiB each |
 | `CommittedTail`, `ReplayedSpans` | 16 and 64 spans | 32 and 8 MiB |

@@ -67,6 +67,9 @@ public record Archive(
   /** The sequence numbers that a chunk's name claims, both included. */
   record Span(long first, long last) {}
 
+  /** An object that is ready to be stored. */
+  record Sealed(String name, Bytes stored) {}
+
   public Archive(ObjectStore store, ArchiveKey key, String cluster, long incarnation) {
     this(store, key, cluster, incarnation, "log");
   }
@@ -163,12 +166,21 @@ public record Archive(
 
   /** The same, for content that keeps the signature that it has. */
   void put(String name, ArchiveKey.Content content) throws IOException {
-    byte[] sealed = key.seal(name, content);
+    put(new Sealed(name, Bytes.wrap(key.seal(name, content))));
+  }
+
+  Sealed seal(String name, byte[] plain) throws IOException {
+    return new Sealed(name, Bytes.wrap(key.seal(name, key.sign(name, plain))));
+  }
+
+  void put(Sealed object) throws IOException {
+    String name = object.name();
+    byte[] sealed = object.stored().array();
     try {
       store.put(name, sealed);
     } catch (RefusedException refusal) {
       try {
-        if (!Arrays.equals(get(name), content.plain().array())) {
+        if (!Arrays.equals(get(name), key.cipherOf(name, sealed).open(sealed))) {
           throw refusal;
         }
       } catch (DamagedObjectException _) {
@@ -184,12 +196,16 @@ public record Archive(
   }
 
   ArchiveKey.Content contentOf(String name) throws IOException {
+    return read(name, stored -> open(name, stored));
+  }
+
+  private <T> T read(String name, ObjectStore.Opener<T> opener) throws IOException {
     try {
-      return get(name, name);
+      return store.read(name, opener);
     } catch (DamagedObjectException damage) {
       for (String spare : listAll(sparesOf(name))) {
         try {
-          return get(name, spare);
+          return store.read(spare, opener);
         } catch (DamagedObjectException _) {
           // Another spare may be whole.
         }
@@ -221,17 +237,13 @@ public record Archive(
       int end = Math.max(spareFolder().length(), spare.lastIndexOf('/'));
       String name = cluster + "/" + spare.substring(spareFolder().length(), end);
       try {
-        var _ = get(name, name);
+        var _ = store.read(name, stored -> open(name, stored));
       } catch (NoSuchFileException _) {
         store.delete(spare);
       } catch (DamagedObjectException _) {
         // It is still needed.
       }
     }
-  }
-
-  private ArchiveKey.Content get(String name, String storedAs) throws IOException {
-    return store.read(storedAs, stored -> open(name, stored));
   }
 
   /**
@@ -288,7 +300,16 @@ public record Archive(
   }
 
   LogChunk get(Span span) throws IOException {
-    byte[] plain = get(nameOf(span));
+    return decode(span, get(nameOf(span)));
+  }
+
+  /** Reads a chunk whole, but keeps none of its entries while it waits for the twin. */
+  LogChunk.Summary summaryOf(Span span) throws IOException {
+    String name = nameOf(span);
+    return read(name, stored -> decode(span, open(name, stored).plain().array()).summary());
+  }
+
+  private LogChunk decode(Span span, byte[] plain) throws IOException {
     try {
       return LogChunk.decode(plain);
     } catch (FormatException | NoSuchElementException e) {
@@ -298,8 +319,14 @@ public record Archive(
 
   /** The first few chunks that end at or after a sequence number; among them, all that hold it. */
   List<Span> chunksFrom(long seqno) throws IOException {
-    List<Span> few = chunksFrom(seqno, FEW);
-    return few.size() < FEW || few.stream().anyMatch(span -> span.first() <= seqno)
+    return atLeastChunksFrom(seqno, FEW);
+  }
+
+  /** The same, and no fewer than so many if the archive has them. */
+  List<Span> atLeastChunksFrom(long seqno, int least) throws IOException {
+    int limit = Math.max(FEW, least);
+    List<Span> few = chunksFrom(seqno, limit);
+    return few.size() < limit || few.stream().anyMatch(span -> span.first() <= seqno)
         ? few
         : chunksFrom(seqno, PAGE);
   }

@@ -80,8 +80,10 @@ public final class ArchiveCycle {
     Archive part = archive.in(number);
     Bookmark bookmark = bookmarkIn(number);
     TxId through = bookmark.read().orElse(Comparators.max(log.base(), start));
-    return new Writer(
-        part, new Archiver(part, log, host, start, through, settings.delay(), helpers), bookmark);
+    var archiver =
+        new Archiver(
+            part, log, host, start, through, settings.delay(), helpers, RoundSize.withinHeap());
+    return new Writer(part, archiver, bookmark);
   }
 
   private Bookmark bookmarkIn(long part) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +34,13 @@ public interface ArchiveService extends AutoCloseable {
       LogReader log,
       HeadSigner signer,
       Peers peers,
-      LongSupplier clock)
+      LongSupplier clock,
+      BooleanSupplier isOnlyRelease)
       throws IOException {
     ArchiveConfig archive = config.archive();
     return archive == null
         ? NoArchive.of(log, peers.dismissals())
-        : new LiveArchive(config, archive, engine, log, signer, peers, clock);
+        : new LiveArchive(config, archive, engine, log, signer, peers, clock, isOnlyRelease);
   }
 
   /**

@@ -31,13 +31,14 @@ import org.jspecify.annotations.Nullable;
  * ChunkHead} of an earlier node in turn that has. Where the archive ends, it writes the next chunk
  * if it wrote the last, or if those before it in turn have not. It starts no thread and is given
  * its clock. One thread at a time calls {@link #step}.
+ *
+ * <p>A step stores a round of chunks, or reads one, or both. No request outlasts its step, and no
+ * chunk counts in the step that stored it. So the {@link ArchiveCycle} has looked whose the archive
+ * is both just before a chunk is stored, and between that and its head.
  */
 public final class Archiver {
   /** A chunk ends with the entry that takes it past this size. */
   static final int CHUNK_BYTES = 8 << 20;
-
-  /** One at a time, a bucket's round trips would hold the archive below the market close's rate. */
-  private static final int CHUNKS_AT_ONCE = 4;
 
   /** Each read opens a file and searches it, so it should not be small. */
   private static final int READ_BYTES = 2 << 20;
@@ -61,6 +62,9 @@ public final class Archiver {
     int turn();
 
     long nowNanos();
+
+    /** Whether no node can run an earlier release than this one any more. */
+    boolean isOnlyRelease();
 
     /** The signed note for a position of the committed log; empty until the cluster keeps heads. */
     Bytes sign(LogPosition committed);
@@ -100,18 +104,33 @@ public final class Archiver {
     }
   }
 
+  /** What a round stores. */
+  private enum Writing {
+    NOTHING,
+    FULL_CHUNKS,
+    /** Those, or else the little that there is. */
+    ANY_CHUNK
+  }
+
   private final Archive archive;
   private final LogReader log;
   private final TxId start;
   private final Host host;
   private final long delayNanos;
-  private final AtOnce atOnce;
+  private final Executor helpers;
+  private final RoundSize round;
   private final AtomicLong wantedSeqno = new AtomicLong();
   private final Set<Span> unreadable = ConcurrentHashMap.newKeySet();
   private volatile Progress progress;
   private @Nullable Span awaited;
   private long waitingSinceNanos;
   private long writtenSeqno;
+
+  /** The chunks that the last step stored. */
+  private List<Span> lastRound = List.of();
+
+  /** This node last became the writer with the chunk after this sequence number. */
+  private long writingAfter;
 
   /** The start of the next chunk, kept so that it is not read from the log again at each step. */
   private @Nullable LogChunk unfilled;
@@ -158,7 +177,7 @@ public final class Archiver {
    */
   public Archiver(
       Archive archive, LogReader log, Host host, TxId through, Duration delay, Executor helpers) {
-    this(archive, log, host, TxId.ZERO, through, delay, helpers);
+    this(archive, log, host, TxId.ZERO, through, delay, helpers, RoundSize.withinHeap());
   }
 
   /** The same, for a part that is to hold only the log after {@code start}. */
@@ -169,13 +188,15 @@ public final class Archiver {
       TxId start,
       TxId through,
       Duration delay,
-      Executor helpers) {
+      Executor helpers,
+      RoundSize round) {
     this.start = start;
     this.archive = archive;
     this.log = log;
     this.host = host;
     this.delayNanos = delay.toNanos();
-    this.atOnce = AtOnce.withinHeap(helpers).atMost(CHUNKS_AT_ONCE);
+    this.helpers = helpers;
+    this.round = round;
     progress = new Progress(through, false, false, 0, 0);
     checkedAfter = through.seqno();
     waitingSinceNanos = host.nowNanos();
@@ -217,6 +238,8 @@ public final class Archiver {
 
   /** Does what is due, and says whether more may be due at once. */
   public boolean step() throws IOException {
+    List<Span> stored = lastRound;
+    lastRound = List.of();
     if (progress.through().seqno() < base().seqno()) {
       startOver();
     }
@@ -225,14 +248,15 @@ public final class Archiver {
       var _ = readOrRepair(span);
     }
     long through = progress.through().seqno();
-    List<Span> listed = archive.chunksFrom(through);
+    int mostRead = Math.max(round.chunks(), stored.size());
+    List<Span> listed = archive.atLeastChunksFrom(through, 2 * mostRead);
     if (through > base().seqno() && !holds(listed, through)) {
       startOver();
       var loss = new IOException("it has lost chunks that it held, and is being filled again");
       host.damaged(loss); // A failure is shown only until the next step succeeds.
       throw loss;
     }
-    List<Span> next = chainAfter(through, listed);
+    List<Span> next = chainAfter(through, listed, mostRead);
     boolean moved;
     long deleted = next.isEmpty() && !listed.isEmpty() ? deletedAfter(through, listed) : 0;
     if (deleted > through) {
@@ -242,8 +266,12 @@ public final class Archiver {
       doubtedSeqno = doubtedSeqno == Long.MAX_VALUE ? through : doubtedSeqno;
       moved = !wouldLeaveHole(listed) && writeIfDue(listed);
       takeOverIfQuiet();
+    } else if (round.hasGrown() && next.equals(stored) && next.getLast().equals(listed.getLast())) {
+      moved = takeRound(next, givesWay() ? Writing.NOTHING : Writing.FULL_CHUNKS, listed);
     } else {
-      moved = !leavesToOthers(next.getFirst()) && follow(worthReading(next));
+      moved =
+          !leavesToOthers(next.getFirst())
+              && takeRound(worthReading(next), Writing.NOTHING, listed);
     }
     if (isCheckWanted.getAndSet(false)
         || !progress.restorable()
@@ -299,12 +327,12 @@ public final class Archiver {
     waitingSinceNanos = host.nowNanos();
   }
 
-  private List<Span> chainAfter(long seqno, List<Span> listed) {
+  private List<Span> chainAfter(long seqno, List<Span> listed, int most) {
     List<Span> chain = new ArrayList<>();
     long reached = seqno;
     for (Span span : listed) {
       boolean follows = span.first() <= reached + 1 && span.last() > reached;
-      if (follows && !unreadable.contains(span) && chain.size() < atOnce.most()) {
+      if (follows && !unreadable.contains(span) && chain.size() < most) {
         chain.add(span);
         reached = span.last();
       }
@@ -351,10 +379,50 @@ public final class Archiver {
     return first.equals(awaited) && !host.replicaStatus().leading() ? List.of() : List.of(first);
   }
 
-  private boolean follow(List<Span> chain) throws IOException {
-    List<Optional<LogChunk>> chunks = atOnce.map(chain, this::readToFollow);
-    List<LogChunk> own = new ArrayList<>();
-    for (Optional<LogChunk> chunk : chunks) {
+  /**
+   * A writer that always has its next round under way is never overtaken. So it leaves off once a
+   * node writes the same chunks, unless it is the first in turn.
+   */
+  private boolean givesWay() throws IOException {
+    boolean hasRival =
+        host.turn() > 0
+            && ChunkHead.recent(archive).stream()
+                .filter(head -> head.byWriter() && !head.node().equals(host.name()))
+                .anyMatch(head -> head.end().seqno() > writingAfter);
+    writtenSeqno = hasRival ? 0 : writtenSeqno;
+    return hasRival;
+  }
+
+  /** Reads a chain of chunks and goes past them, and meanwhile stores those that come next. */
+  private boolean takeRound(List<Span> chain, Writing writing, List<Span> listed)
+      throws IOException {
+    long startNanos = host.nowNanos();
+    try (var reads = new UnderWay<Optional<LogChunk.Summary>>(helpers);
+        var uploads = new UnderWay<Span>(helpers)) {
+      chain.forEach(span -> reads.begin(() -> readToFollow(span)));
+      long end = chain.isEmpty() ? progress.through().seqno() : chain.getLast().last();
+      long storedBytes = writing == Writing.NOTHING ? 0 : store(end, writing, listed, uploads);
+      long readBefore = progress.bytes();
+      boolean hasFollowed = follow(chain, reads.takeAll());
+      lastRound = uploads.takeAll();
+      writtenSeqno = lastRound.isEmpty() ? writtenSeqno : lastRound.getLast().last();
+      if (host.isOnlyRelease()) {
+        round.took(
+            host.nowNanos() - startNanos,
+            Math.max(chain.size(), lastRound.size()),
+            Math.max(progress.bytes() - readBefore, storedBytes));
+      }
+      return hasFollowed || !lastRound.isEmpty();
+    } catch (IOException e) {
+      round.shrink();
+      throw e;
+    }
+  }
+
+  private boolean follow(List<Span> chain, List<Optional<LogChunk.Summary>> chunks)
+      throws IOException {
+    List<LogChunk.Summary> own = new ArrayList<>();
+    for (Optional<LogChunk.Summary> chunk : chunks) {
       if (chunk.isEmpty() || !isInOwnLog(chunk.get().position())) {
         break;
       }
@@ -363,10 +431,11 @@ public final class Archiver {
     if (!own.isEmpty()) {
       // The head comes first, so that nothing counts as archived whose loss would go unnoticed.
       LogPosition end = own.getLast().position();
-      long millis = own.stream().mapToLong(LogChunk::millis).reduce(progress.millis(), Math::max);
+      long millis =
+          own.stream().mapToLong(LogChunk.Summary::millis).reduce(progress.millis(), Math::max);
       new ChunkHead(end, checkedAfter, millis, host.sign(end))
           .put(archive, host.name(), end.seqno() <= writtenSeqno);
-      advance(end.id(), millis, own.stream().mapToLong(LogChunk::bytes).sum());
+      advance(end.id(), millis, own.stream().mapToLong(LogChunk.Summary::bytes).sum());
     }
     if (own.size() < chain.size()) {
       Span next = chain.get(own.size());
@@ -481,21 +550,34 @@ public final class Archiver {
     if (!overdue && turn > 0) {
       return false;
     }
-    long limit = endOfHoleAfter(through, listed);
-    List<LogChunk> chunks = new ArrayList<>();
-    while (chunks.size() < atOnce.most()) {
-      LogChunk chunk = cut(through, limit, CHUNK_BYTES);
-      if (chunk == null || (chunk.bytes() < CHUNK_BYTES && !(overdue && chunks.isEmpty()))) {
+    writingAfter = progress.writing() ? writingAfter : through;
+    return takeRound(List.of(), overdue ? Writing.ANY_CHUNK : Writing.FULL_CHUNKS, listed);
+  }
+
+  /**
+   * Begins to store the chunks after a sequence number, each once it is cut. Returns their size.
+   */
+  private long store(long after, Writing writing, List<Span> listed, UnderWay<Span> uploads)
+      throws IOException {
+    long limit = endOfHoleAfter(after, listed);
+    long bytes = 0;
+    for (long reached = after; round.hasRoomAfter(uploads.count(), bytes); ) {
+      LogChunk chunk = cut(reached, limit, round.chunkBytes());
+      if (chunk == null) {
+        break;
+      }
+      boolean canGrow = chunk.bytes() < round.chunkBytes() && chunk.end().seqno() < limit;
+      if (canGrow && (writing == Writing.FULL_CHUNKS || uploads.count() > 0)) {
         unfilled = chunk;
         break;
       }
-      chunks.add(chunk);
-      through = chunk.end().seqno();
+      reached = chunk.end().seqno();
+      bytes += chunk.bytes();
+      doubtedSeqno = Math.max(doubtedSeqno, reached);
+      ChunkOutline.Upload upload = ChunkOutline.prepare(archive, chunk);
+      uploads.begin(() -> write(upload));
     }
-    doubtedSeqno = Math.max(doubtedSeqno, through);
-    var _ = atOnce.map(chunks, this::write);
-    writtenSeqno = chunks.isEmpty() ? writtenSeqno : through;
-    return !chunks.isEmpty();
+    return bytes;
   }
 
   /**
@@ -512,10 +594,10 @@ public final class Archiver {
         .orElse(Long.MAX_VALUE);
   }
 
-  private Span write(LogChunk chunk) throws IOException {
-    ChunkOutline.announceAndPut(archive, chunk);
-    unreadable.remove(chunk.span());
-    return chunk.span();
+  private Span write(ChunkOutline.Upload upload) throws IOException {
+    upload.announceAndPut(archive);
+    unreadable.remove(upload.span());
+    return upload.span();
   }
 
   /** Writes a chunk again from the log. One that this log cannot supply is passed over. */
@@ -526,7 +608,7 @@ public final class Archiver {
       // The read may have been at fault, and this write may be: keep the log until it is read back.
       stepBackTo(span.first() - 1);
       doubtedSeqno = Math.max(doubtedSeqno, span.last());
-      var _ = write(own);
+      var _ = write(ChunkOutline.prepare(archive, own));
     } else {
       unreadable.add(span);
     }
@@ -573,14 +655,14 @@ public final class Archiver {
 
   /** Returns the size of the chunk, if it was whole. */
   private int readOrRepair(Span span) throws IOException {
-    Optional<LogChunk> chunk = readOrReport(span);
+    Optional<LogChunk.Summary> chunk = readOrReport(span);
     if (chunk.isEmpty()) {
       repair(span);
       if (unreadable.contains(span)) {
         rotten.add(span);
       }
     }
-    return chunk.map(LogChunk::bytes).orElse(0);
+    return chunk.map(LogChunk.Summary::bytes).orElse(0);
   }
 
   private void checkRestorable() throws IOException {
@@ -633,11 +715,17 @@ public final class Archiver {
   }
 
   /**
-   * Whoever writes has read all but the last few chunks before, so only those can be damaged
-   * without anybody's knowing yet.
+   * Whoever writes has read all but its last two rounds, so only those can be damaged without
+   * anybody's knowing yet. A head shows how far it has come.
    */
   private boolean areWholeBeforeOwnLog(long afterSeqno) throws IOException {
-    return areWhole(afterSeqno, base().seqno(), CHUNKS_AT_ONCE);
+    long base = base().seqno();
+    if (base <= afterSeqno) {
+      return true;
+    }
+    long read = ChunkHead.newest(archive, _ -> true).map(head -> head.end().seqno()).orElse(0L);
+    return areWhole(afterSeqno, base, RoundSize.SMALL)
+        && areWhole(Math.max(afterSeqno, read), base, 2 * RoundSize.LARGEST);
   }
 
   private boolean isRotMended(long afterSeqno) throws IOException {
@@ -677,11 +765,11 @@ public final class Archiver {
    * A chunk that agrees with this node's log cannot mislead it, so the rereading checks its
    * signature.
    */
-  private Optional<LogChunk> readToFollow(Span span) throws IOException {
+  private Optional<LogChunk.Summary> readToFollow(Span span) throws IOException {
     if (span.last() > committedSeqno()) {
       return readOrReport(span);
     }
-    Optional<LogChunk> chunk = readOrReport(archive.with(ObjectSignatures.NONE), span);
+    Optional<LogChunk.Summary> chunk = readOrReport(archive.with(ObjectSignatures.NONE), span);
     try {
       var _ = chunk.isPresent() && isInOwnLog(chunk.get().position());
       return chunk;
@@ -690,13 +778,13 @@ public final class Archiver {
     }
   }
 
-  private Optional<LogChunk> readOrReport(Span span) throws IOException {
+  private Optional<LogChunk.Summary> readOrReport(Span span) throws IOException {
     return readOrReport(archive, span);
   }
 
-  private Optional<LogChunk> readOrReport(Archive source, Span span) throws IOException {
+  private Optional<LogChunk.Summary> readOrReport(Archive source, Span span) throws IOException {
     try {
-      return Optional.of(source.get(span));
+      return Optional.of(source.summaryOf(span));
     } catch (DamagedObjectException e) {
       host.damaged(e);
       return Optional.empty();
@@ -726,7 +814,7 @@ public final class Archiver {
           entries.add(LogChunk.Packed.of(entry));
           reached = entry.lastSeqno();
           millis = Math.max(millis, batches.open(Batches.of(entry)).wallMillis());
-          bytes += entry.packed().length;
+          bytes += entries.getLast().bytes();
         }
       }
     }

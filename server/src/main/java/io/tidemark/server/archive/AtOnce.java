@@ -1,17 +1,10 @@
 package io.tidemark.server.archive;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.FutureTask;
 
 /** Makes several requests at once, since one at a time would wait for each round trip. */
 public record AtOnce(Executor helpers, int most) {
@@ -28,7 +21,11 @@ public record AtOnce(Executor helpers, int most) {
 
   /** As many as this process's heap allows. */
   public static AtOnce withinHeap(Executor helpers) {
-    return new AtOnce(helpers, Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_FOR_EACH, 1, 8));
+    return new AtOnce(helpers, mostWithinHeap());
+  }
+
+  static int mostWithinHeap() {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_FOR_EACH, 1, 8);
   }
 
   AtOnce atMost(int requests) {
@@ -44,38 +41,15 @@ public record AtOnce(Executor helpers, int most) {
   /** Hands the results over in order, on this thread. It throws only once none is under way. */
   <T, R> void forEach(List<T> subjects, Request<T, R> request, Taker<T, R> taker)
       throws IOException {
-    Queue<FutureTask<R>> underWay = new ArrayDeque<>();
     Iterator<T> unasked = subjects.iterator();
-    try {
+    try (var underWay = new UnderWay<R>(helpers)) {
       for (T subject : subjects) {
-        while (unasked.hasNext() && underWay.size() < most) {
+        while (unasked.hasNext() && underWay.count() < most) {
           T next = unasked.next();
-          var task = new FutureTask<>(() -> request.make(next));
-          helpers.execute(task);
-          underWay.add(task);
+          underWay.begin(() -> request.make(next));
         }
-        taker.take(subject, resultOf(underWay.remove()));
+        taker.take(subject, underWay.take());
       }
-    } finally {
-      for (FutureTask<R> task : underWay) {
-        try {
-          var _ = resultOf(task);
-        } catch (IOException _) {
-          // The first failure is the one that is thrown.
-        }
-      }
-    }
-  }
-
-  private static <R> R resultOf(FutureTask<R> task) throws IOException {
-    try {
-      return task.get();
-    } catch (ExecutionException e) {
-      Throwable cause = requireNonNull(e.getCause());
-      throw cause instanceof IOException own ? own : new IOException(cause.getMessage(), cause);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the node is stopping");
     }
   }
 }

@@ -28,8 +28,15 @@ record ChunkOutline(LogPosition end, NavigableMap<Long, Integer> offsets) {
   private static final int FORMAT = 1;
   private static final int BYTES_BETWEEN_OFFSETS = 8 << 10;
 
-  /** Stores a chunk's outline, and then the chunk. */
-  static void announceAndPut(Archive archive, LogChunk chunk) throws IOException {
+  /** A chunk and its outline, encrypted. It holds the chunk's bytes only once. */
+  record Upload(Archive.Span span, Archive.Sealed outline, Archive.Sealed chunk) {
+    void announceAndPut(Archive archive) throws IOException {
+      archive.put(outline);
+      archive.put(chunk);
+    }
+  }
+
+  static Upload prepare(Archive archive, LogChunk chunk) throws IOException {
     var offsets = new TreeMap<Long, Integer>();
     byte[] encoded =
         chunk.encode(
@@ -43,8 +50,10 @@ record ChunkOutline(LogPosition end, NavigableMap<Long, Integer> offsets) {
     byte[] position = chunk.position().encode();
     var out = new ByteWriter(1024).putNumber(FORMAT).putSized(position, 0, position.length);
     offsets.forEach((seqno, offset) -> out.putNumber(seqno).putNumber(offset));
-    archive.put(archive.announcements().nameOf(chunk.span()), out.toArray());
-    archive.put(archive.nameOf(chunk.span()), encoded);
+    return new Upload(
+        chunk.span(),
+        archive.seal(archive.announcements().nameOf(chunk.span()), out.toArray()),
+        archive.seal(archive.nameOf(chunk.span()), encoded));
   }
 
   /** Empty if it is damaged, or release 0.2.0 wrote the chunk. */

@@ -62,6 +62,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -121,6 +122,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final LogReader log;
   private final HeadSigner signer;
   private final LongSupplier clock;
+  private final BooleanSupplier isOnlyRelease;
   private final Archive archive;
   private final ArchiveWatch watch;
   private final ArchiveHealth health;
@@ -154,13 +156,15 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       LogReader log,
       HeadSigner signer,
       Peers peers,
-      LongSupplier clock)
+      LongSupplier clock,
+      BooleanSupplier isOnlyRelease)
       throws IOException {
     this.config = config;
     this.settings = settings;
     this.log = log;
     this.signer = signer;
     this.clock = clock;
+    this.isOnlyRelease = isOnlyRelease;
     attestor = new Attestor(signer, this::replicaStatus, List::of);
     health = new ArchiveHealth(settings.delay());
     Archive forReaders = Archive.open(settings.url(), settings.key(), config);
@@ -691,6 +695,11 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   @Override
   public long nowNanos() {
     return clock.getAsLong();
+  }
+
+  @Override
+  public boolean isOnlyRelease() {
+    return isOnlyRelease.getAsBoolean();
   }
 
   @Override

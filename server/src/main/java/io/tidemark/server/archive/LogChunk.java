@@ -45,9 +45,21 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
       return firstSeqno + count - 1;
     }
 
+    /** No less than it takes in a chunk. */
+    int bytes() {
+      return payload.length() + 32;
+    }
+
     LogEntry unpack() {
       return LogEntry.unpack(term, firstSeqno, count, kind, payload.array());
     }
+  }
+
+  /** What a node needs of a chunk that it only compares with its log. */
+  record Summary(LogPosition position, long millis, int bytes) {}
+
+  Summary summary() {
+    return new Summary(position(), millis, bytes());
   }
 
   long firstSeqno() {
@@ -59,7 +71,7 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
   }
 
   int bytes() {
-    return entries.stream().mapToInt(entry -> entry.payload().length() + 32).sum();
+    return entries.stream().mapToInt(Packed::bytes).sum();
   }
 
   Archive.Span span() {

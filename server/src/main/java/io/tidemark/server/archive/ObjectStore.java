@@ -38,6 +38,13 @@ public interface ObjectStore extends AutoCloseable {
    */
   void put(String name, byte[] content) throws IOException;
 
+  /** Stores the same bytes under each name in turn, and stops at the first that fails. */
+  default void putEach(List<String> names, byte[] content) throws IOException {
+    for (String name : names) {
+      put(name, content);
+    }
+  }
+
   /** Throws {@link NoSuchFileException} if there is none. */
   byte[] get(String name) throws IOException;
 

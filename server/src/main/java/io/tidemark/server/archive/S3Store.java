@@ -1,9 +1,11 @@
 package io.tidemark.server.archive;
 
 import com.google.common.base.CharMatcher;
+import com.google.common.io.ByteStreams;
 import io.tidemark.server.config.ArchiveConfig;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -24,6 +27,7 @@ import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
@@ -37,6 +41,11 @@ import software.amazon.awssdk.utils.Md5Utils;
 final class S3Store implements ObjectStore {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(3);
+
+  /**
+   * Two rounds of chunks leave more than as many again for copies of the state, and for readers.
+   */
+  private static final int CONNECTIONS = 5 * RoundSize.LARGEST;
 
   /** A bucket that is down fails within about a second. One that throttles gets over a minute. */
   private static final RetryStrategy RETRIES =
@@ -73,16 +82,23 @@ final class S3Store implements ObjectStore {
 
   @Override
   public void put(String name, byte[] content) throws IOException {
+    putEach(List.of(name), content);
+  }
+
+  @Override
+  public void putEach(List<String> names, byte[] content) throws IOException {
     var body =
         RequestBody.fromContentProvider(
             () -> new ByteArrayInputStream(content), content.length, "application/octet-stream");
     // A bucket with Object Lock refuses an upload without a digest, and every server knows MD5.
     String digest = Md5Utils.md5AsBase64(content);
-    var _ =
-        call(
-            s3 ->
-                s3.putObject(
-                    put -> put.bucket(bucket).key(prefix + name).contentMD5(digest), body));
+    for (String name : names) {
+      var _ =
+          call(
+              s3 ->
+                  s3.putObject(
+                      put -> put.bucket(bucket).key(prefix + name).contentMD5(digest), body));
+    }
   }
 
   @Override
@@ -97,15 +113,31 @@ final class S3Store implements ObjectStore {
 
   private byte[] getRange(String name, @Nullable String range) throws IOException {
     try {
-      return call(s3 ->
-              s3.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name).range(range)))
-          .asByteArrayUnsafe();
+      return call(
+          s3 ->
+              s3.getObject(
+                  get -> get.bucket(bucket).key(prefix + name).range(range), S3Store::bodyOf));
     } catch (RefusedException e) {
       throw e.getCause() instanceof InvalidObjectStateException
           ? DamagedObjectException.unreadable(
               name,
               new IOException("it is in a cold storage class, and must be brought back first", e))
           : e;
+    }
+  }
+
+  /** The SDK's own way copies a body three times over, as it ignores the length. */
+  private static byte[] bodyOf(GetObjectResponse response, InputStream in) {
+    try {
+      Long length = response.contentLength();
+      if (length == null) {
+        return in.readAllBytes();
+      }
+      byte[] body = new byte[Math.toIntExact(length)];
+      ByteStreams.readFully(in, body);
+      return body;
+    } catch (IOException e) {
+      throw RetryableException.create("the download broke off: " + e.getMessage(), e);
     }
   }
 
@@ -167,7 +199,7 @@ final class S3Store implements ObjectStore {
       // these.
       S3ClientBuilder builder =
           S3Client.builder()
-              .httpClientBuilder(Apache5HttpClient.builder())
+              .httpClientBuilder(Apache5HttpClient.builder().maxConnections(CONNECTIONS))
               .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
               .overrideConfiguration(

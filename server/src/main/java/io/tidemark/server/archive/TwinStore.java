@@ -64,11 +64,8 @@ record TwinStore(
 
   @Override
   public void put(String name, byte[] content) throws IOException {
-    copies.put(name, content);
     String twin = twinOf(name);
-    if (twin != null) {
-      copies.put(twin, content);
-    }
+    copies.putEach(twin == null ? List.of(name) : List.of(name, twin), content);
   }
 
   /** Of the first copy only, since nothing here could tell which is whole. */

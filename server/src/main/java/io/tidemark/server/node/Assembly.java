@@ -182,7 +182,8 @@ final class Assembly implements AutoCloseable {
                   storage.log().reader(),
                   signer,
                   peers,
-                  BootClock::nowNanos));
+                  BootClock::nowNanos,
+                  () -> isOnlyRelease));
       var core = new CoreThread(peers.loop(), onFailure);
       var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());
       var transfers =

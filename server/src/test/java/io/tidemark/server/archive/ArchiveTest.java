@@ -51,10 +51,21 @@ class ArchiveTest {
   @MethodSource("seeds")
   void everyCommittedIdOfEveryIncarnationIsRestoredExactlyWhateverFailed(int seed)
       throws IOException {
+    restoresExactlyAfterFaults(seed, Archiver.CHUNK_BYTES);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyCommittedIdIsRestoredExactlyWhateverFailedInRoundsOfManyChunks(int seed)
+      throws IOException {
+    restoresExactlyAfterFaults(seed, 60);
+  }
+
+  private void restoresExactlyAfterFaults(int seed, int chunkBytes) throws IOException {
     random.setSeed(seed);
     List<ArchivedCluster> incarnations = new ArrayList<>(List.of(founded(null)));
     for (long incarnation = 1000; incarnation <= 3000; incarnation += 1000) {
-      runUnderFaults(incarnations.getLast());
+      runUnderFaults(incarnations.getLast().withChunkBytes(chunkBytes));
       ArchivedCluster parent = incarnations.get(random.nextInt(incarnations.size()));
       var engine = new MemoryEngine();
       TermHistory terms = restore(ArchiveRestore.to(archive, anyId(parent)), engine);

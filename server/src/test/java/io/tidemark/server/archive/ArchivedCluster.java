@@ -63,6 +63,7 @@ final class ArchivedCluster {
   final Map<TxId, Long> times = new TreeMap<>();
   boolean keepsDatesInOrder;
   boolean keepsLog;
+  boolean isOnlyRelease = true;
   @Nullable HeadSigner signer;
 
   /** The size of a row that each transaction appends to {@link #RECORD}, if any. */
@@ -90,6 +91,7 @@ final class ArchivedCluster {
   private final LogPosition start;
   private final MemoryEngine startState;
   private LogPosition end;
+  private int chunkBytes = Archiver.CHUNK_BYTES;
 
   ArchivedCluster(
       Archive archive,
@@ -157,6 +159,13 @@ final class ArchivedCluster {
     return this;
   }
 
+  /** Has the archivers cut such small chunks that their rounds are full. */
+  ArchivedCluster withChunkBytes(int bytes) {
+    chunkBytes = bytes;
+    nodes.forEach(node -> node.restart(node.archiver.progress().through()));
+    return this;
+  }
+
   /** Has the nodes run only their archivers, which ask nobody whose the archive is. */
   ArchivedCluster withoutCycles() {
     nodes.forEach(node -> node.cycle = null);
@@ -199,6 +208,24 @@ final class ArchivedCluster {
   /** Commits an entry of a few transactions. The nodes learn of it when they next run. */
   void commit() {
     commit(entry(term, end.seqno() + 1));
+  }
+
+  /** Commits one transaction, in an entry of just this size that packing does not shrink. */
+  void commitOfBytes(int bytes) {
+    for (int valueBytes = bytes; ; valueBytes--) {
+      var writer = new BatchWriter();
+      writer.begin(term, end.seqno() + 1, millis);
+      byte[] value = new byte[valueBytes];
+      random.nextBytes(value);
+      writer.write(TABLE.key(Bytes.utf8("k" + end.seqno())), value);
+      writer.endTransaction();
+      var entry =
+          new LogEntry(term, end.seqno() + 1, 1, LogEntry.Kind.DATA, writer.seal().payload());
+      if (entry.packed().length <= bytes) {
+        commit(entry);
+        return;
+      }
+    }
   }
 
   /** Commits a row of the table of revocations. */
@@ -297,7 +324,11 @@ final class ArchivedCluster {
     }
 
     void restart(TxId bookmark) {
-      writeTo(archive, new Archiver(archive, log.reader(), this, bookmark, DELAY, Runnable::run));
+      var round = new RoundSize(chunkBytes, RoundSize.SMALL, RoundSize.LARGEST);
+      writeTo(
+          archive,
+          new Archiver(
+              archive, log.reader(), this, TxId.ZERO, bookmark, DELAY, Runnable::run, round));
     }
 
     void restartCycle() {
@@ -413,6 +444,11 @@ final class ArchivedCluster {
     @Override
     public int turn() {
       return turn;
+    }
+
+    @Override
+    public boolean isOnlyRelease() {
+      return isOnlyRelease;
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Objects in memory, with the faults of a real store. */
 final class FaultyStore implements ObjectStore {
@@ -27,6 +28,9 @@ final class FaultyStore implements ObjectStore {
   boolean isReadOnly;
   boolean isDown;
 
+  /** Is told the name of each object that is about to be stored. */
+  Consumer<String> beforePut = _ -> {};
+
   int refusals;
   int chunkPuts;
   int copyPuts;
@@ -37,6 +41,7 @@ final class FaultyStore implements ObjectStore {
 
   @Override
   public void put(String name, byte[] content) throws IOException {
+    beforePut.accept(name);
     maybeFail();
     if (isReadOnly) {
       throw new IOException("Access denied");
