@@ -54,6 +54,7 @@ public final class Rig implements AutoCloseable {
   public boolean isDated;
 
   private final Set<Shortcut> shortcuts;
+  private final boolean isAsOnANode;
   private boolean isNewestFormat;
 
   public Rig(Path folder, EngineOptions options) {
@@ -64,7 +65,18 @@ public final class Rig implements AutoCloseable {
     this(folder, options, shortcuts, true);
   }
 
-  Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts, boolean isNewestFormat) {
+  /** An embedded store leaves its large values and all its compactions to RocksDB. */
+  Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts, boolean isAsOnANode) {
+    this(folder, options, shortcuts, isAsOnANode, isAsOnANode);
+  }
+
+  private Rig(
+      Path folder,
+      EngineOptions options,
+      Set<Shortcut> shortcuts,
+      boolean isAsOnANode,
+      boolean isNewestFormat) {
+    this.isAsOnANode = isAsOnANode;
     this.isNewestFormat = isNewestFormat;
     this.shortcuts = shortcuts;
     this.folder = folder;
@@ -72,9 +84,9 @@ public final class Rig implements AutoCloseable {
     this.engine = open();
   }
 
-  /** One like an embedded store's: RocksDB has its large values, and makes all its compactions. */
+  /** One like a node's before its upgrade has ended: RocksDB has its large values. */
   public static Rig inEarlierFormat(Path folder, EngineOptions options) {
-    return new Rig(folder, options, Shortcut.ALL, false);
+    return new Rig(folder, options, Shortcut.ALL, true, false);
   }
 
   public static byte[] key(Space space, String text) {
@@ -97,22 +109,19 @@ public final class Rig implements AutoCloseable {
   }
 
   RocksEngine open() {
-    CompactionHook.setEnabled(isNewestFormat);
-    try {
-      var opened =
-          new RocksEngine(
-              new StateFolder(folder),
-              options,
-              () -> Instant.ofEpochMilli(nowMillis),
-              () -> freeBytes,
-              shortcuts);
-      if (isNewestFormat) {
-        opened.useNewestFormat();
-      }
-      return opened;
-    } finally {
-      CompactionHook.setEnabled(false);
+    // It stays set, since the engine opens its database again after an install or a full disk.
+    CompactionHook.setEnabled(isAsOnANode);
+    var opened =
+        new RocksEngine(
+            new StateFolder(folder),
+            options,
+            () -> Instant.ofEpochMilli(nowMillis),
+            () -> freeBytes,
+            shortcuts);
+    if (isNewestFormat) {
+      opened.useNewestFormat();
     }
+    return opened;
   }
 
   void useNewestFormat() {
@@ -193,6 +202,7 @@ public final class Rig implements AutoCloseable {
 
   @Override
   public void close() {
+    CompactionHook.setEnabled(false);
     engine.close();
   }
 }
