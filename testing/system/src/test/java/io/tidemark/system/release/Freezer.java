@@ -17,6 +17,7 @@ import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.founding.HistoryPin;
 import io.tidemark.store.period.Summary;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,11 +25,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a data folder, a backup and an archive with this version, for {@link FrozenFormatsIT} to
- * open with every later one. {@code bin/freeze} runs it. Only the authority's certificate is kept,
- * and no key but the archive's and the node's key for heads.
+ * Writes a data folder, a backup, an archive, a client's heads and a rehearsal's data folder with
+ * this version, for {@link FrozenFormatsIT} to open with every later one. {@code bin/freeze} runs
+ * it. Only the authority's certificate is kept, and no key but the archive's and the node's key for
+ * heads.
  */
 final class Freezer {
   static final String NODE = "east-1";
@@ -36,6 +39,8 @@ final class Freezer {
   static final String BACKUP = "ledger.backup";
   static final String ARCHIVE = "archive.tar.gz";
   static final String AUTHORITY = "authority.pem";
+  static final String HEADS = "client.heads";
+  static final String REHEARSAL = "rehearsal.tar.gz";
   static final String FACTS = "facts.json";
 
   static final Principal ADMIN = new Principal("admin", Role.ADMIN);
@@ -56,8 +61,20 @@ final class Freezer {
    * @param payment the transfer of {@link #payment}
    * @param last the last write before the backup
    * @param digest the hash of the whole state at {@code last}
+   * @param replaced the write of a large value that only the history has; null before 0.5.0
+   * @param rehearsal the ID of the rehearsal's cluster; null before 0.5.0
    */
-  record Facts(String cluster, String first, String payment, String last, String digest) {}
+  record Facts(
+      String cluster,
+      String first,
+      String payment,
+      String last,
+      String digest,
+      @Nullable String replaced,
+      @Nullable String rehearsal) {}
+
+  /** The writes that were sealed and flushed first. */
+  private record Early(TxId payment, TxId replaced) {}
 
   private Freezer() {}
 
@@ -106,7 +123,7 @@ final class Freezer {
     Path target = Files.createDirectories(Path.of(arguments[0])).toAbsolutePath();
     Path scratch = Files.createTempDirectory("tidemark-freeze-");
     Path archive = scratch.resolve("archive");
-    TxId payment = settleAndSeal(options(scratch).archive(archive.toUri(), null));
+    Early early = settleAndSeal(options(scratch).archive(archive.toUri(), null));
     try (LocalCluster cluster = options(scratch).archive(archive.toUri(), null).start();
         TidemarkClient admin = connect(cluster, ADMIN);
         TidemarkClient north = connect(cluster, NORTH)) {
@@ -115,6 +132,7 @@ final class Freezer {
       north.write(call("ledger.release", "{\"hold\": \"north/closed\"}"));
       admin.write(Write.delete("notes", GREETING));
       admin.write(Write.put("notes", LARGE, LARGE_VALUE));
+      admin.write(Write.put("notes", NewerRows.REWRITTEN, NewerRows.SECOND_VALUE));
 
       // Stopping flushes the engine and begins a new term. The crash below leaves a tail to replay.
       cluster.process(NODE).stop();
@@ -126,6 +144,8 @@ final class Freezer {
         admin.admin().backup(last, out);
       }
       var _ = admin.admin().syncArchive(last, Duration.ofMinutes(1));
+      admin.signedHeadAsync(Duration.ofMinutes(1)).join();
+      Files.writeString(target.resolve(HEADS), admin.heads().toString());
       admin.write(Write.put("notes", UNFLUSHED, UNFLUSHED));
       cluster.powerOff(NODE);
 
@@ -137,29 +157,67 @@ final class Freezer {
           new Facts(
               cluster.file().cluster(),
               first.toString(),
-              payment.toString(),
+              early.payment.toString(),
               last.toString(),
-              digest);
+              digest,
+              early.replaced.toString(),
+              rehearse(scratch.resolve("rehearsal"), target));
       Files.writeString(target.resolve(FACTS), Json.write(facts).asUtf8() + "\n");
     } finally {
       LocalCluster.delete(scratch);
     }
   }
 
-  /** Runs with periods of a second, until the payment's has its summary. Returns its ID. */
-  private static TxId settleAndSeal(ClusterOptions options) throws IOException {
+  /** Packs the folder of a rehearsal that has run, with one row. Returns its cluster's ID. */
+  private static String rehearse(Path folder, Path target)
+      throws IOException, InterruptedException {
+    try (LocalCluster cluster = options(folder).start()) {
+      Path backup = folder.resolve(BACKUP);
+      try (TidemarkClient admin = connect(cluster, ADMIN);
+          OutputStream out = Files.newOutputStream(backup)) {
+        admin.admin().backup(admin.write(Write.put("notes", GREETING, GREETING)).id(), out);
+      }
+      cluster.powerOff(NODE);
+      Path data = Path.of(cluster.file().node(NODE).data());
+      for (Path trace :
+          List.of(data, folder.resolve(HistoryPin.FILE_NAME), cluster.process(NODE).logbooks())) {
+        LocalCluster.delete(trace); // As if init had just run.
+      }
+      Path config = folder.resolve(NODE + "/node.toml");
+      run(
+          Path.of("."),
+          "bin/tidemark",
+          "restore",
+          "--rehearsal",
+          backup.toString(),
+          config.toString());
+      cluster.start(List.of(NODE));
+      try (TidemarkClient admin = connect(cluster, ADMIN)) {
+        admin.write(Write.put("notes", UNFLUSHED, UNFLUSHED));
+      }
+      cluster.powerOff(NODE);
+      pack(data, target.resolve(REHEARSAL));
+      return cluster.file().cluster();
+    }
+  }
+
+  /** Runs with periods of a second, until the last write's has its summary. */
+  private static Early settleAndSeal(ClusterOptions options) throws IOException {
     var budget = BUDGET.withRetentions(FOR_EVER, Duration.ofSeconds(12), FOR_EVER);
     try (LocalCluster cluster = options.budget(budget).start();
         TidemarkClient admin = connect(cluster, ADMIN);
-        TidemarkClient north = connect(cluster, NORTH)) {
+        TidemarkClient north = connect(cluster, NORTH);
+        TidemarkClient east = connect(cluster, NewerRows.EAST)) {
       TxId payment = settle(admin, north);
+      TxId replaced = NewerRows.write(admin, east);
       Await.until(
           "a summary",
           Duration.ofMinutes(1),
           () ->
               admin.scan(Summary.TABLE.name(), KeyRange.ALL, View.LINEARIZABLE).stream()
-                  .anyMatch(row -> Summary.decode(row.value()).last().compareTo(payment) >= 0));
-      return payment;
+                  .anyMatch(row -> Summary.decode(row.value()).last().compareTo(replaced) >= 0));
+      cluster.process(NODE).stop();
+      return new Early(payment, replaced);
     }
   }
 
@@ -190,20 +248,18 @@ final class Freezer {
     return payment.id();
   }
 
-  private static Write call(String procedure, String json) {
+  static Write call(String procedure, String json) {
     return Write.callJson(procedure, Bytes.utf8(json));
   }
 
   /** Leaves out RocksDB's diary, which names this machine and is never read. */
   private static void pack(Path data, Path archive) throws IOException, InterruptedException {
-    Process tar =
-        new ProcessBuilder(
-                "tar", "czf", archive.toString(), "--exclude=LOG*", "--owner=0", "--group=0", ".")
-            .directory(data.toFile())
-            .inheritIO()
-            .start();
-    if (tar.waitFor() != 0) {
-      throw new IOException("tar could not pack " + data);
+    run(data, "tar", "czf", archive.toString(), "--exclude=LOG*", "--owner=0", "--group=0", ".");
+  }
+
+  private static void run(Path folder, String... command) throws IOException, InterruptedException {
+    if (new ProcessBuilder(command).directory(folder.toFile()).inheritIO().start().waitFor() != 0) {
+      throw new IOException(String.join(" ", command) + " failed");
     }
   }
 }

@@ -4,18 +4,21 @@ import static io.tidemark.system.release.Freezer.ADMIN;
 import static io.tidemark.system.release.Freezer.GREETING;
 import static io.tidemark.system.release.Freezer.NODE;
 import static io.tidemark.system.release.Freezer.NORTH;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
+import io.tidemark.api.KeyRange;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.Change;
 import io.tidemark.client.Feed;
+import io.tidemark.client.KeptHeads;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
@@ -80,12 +83,7 @@ class FrozenFormatsIT {
     TxId first = TxId.parse(facts.first());
     TxId last = TxId.parse(facts.last());
     certifyAfresh(facts.cluster());
-    Path data = Files.createDirectories(folder.resolve(NODE + "/data"));
-    // An upgrade opens the folder in place. With its marks, this one would wait as the copy it is.
-    new Shell(folder)
-        .ok(
-            "tar xzf '%s' -C '%s' --exclude 'born-*'"
-                .formatted(frozen.resolve(Freezer.DATA), data));
+    unpack(Freezer.DATA);
 
     try (var _ = claimWitness(facts.cluster());
         LocalCluster cluster = withAnyFrozenArchive(Freezer.options(folder)).start();
@@ -97,6 +95,16 @@ class FrozenFormatsIT {
       assertThat(hashOfBackup(admin, last)).isEqualTo(facts.digest());
       if (!frozen.endsWith("0.1.0")) { // Its digest had its request IDs, as only a backup does now.
         assertThat(admin.admin().digest(NODE, last).hash()).isEqualTo(facts.digest());
+      }
+      if (facts.replaced() != null) {
+        assertThat(
+                value(admin, "notes", NewerRows.REWRITTEN, View.at(TxId.parse(facts.replaced()))))
+            .isEqualTo(NewerRows.FIRST_VALUE);
+        Path heads = Files.copy(frozen.resolve(Freezer.HEADS), folder.resolve(Freezer.HEADS));
+        assertThat(KeptHeads.parse(Files.readString(heads)).committed())
+            .isGreaterThanOrEqualTo(last);
+        assertThat(new Shell(folder).ok("tidemark get --dir . --heads client.heads notes greeting"))
+            .contains("goodbye");
       }
       assertThat(admin.status(first)).isEqualTo(TxStatus.COMMITTED);
       assertThat(admin.status(new TxId(first.term(), last.seqno()))).isEqualTo(TxStatus.INVALID);
@@ -187,6 +195,30 @@ class FrozenFormatsIT {
     }
   }
 
+  @Test
+  void aRehearsalStaysOne() throws IOException {
+    assumeTrue(Files.exists(frozen.resolve(Freezer.REHEARSAL)), "rehearsals came with 0.5.0");
+    String id = requireNonNull(facts().rehearsal());
+    certifyAfresh(id);
+    unpack(Freezer.REHEARSAL);
+
+    try (var _ = claimWitness(id);
+        LocalCluster cluster = Freezer.options(folder).start();
+        TidemarkClient admin = Freezer.connect(cluster, ADMIN);
+        TidemarkClient north = Freezer.connect(cluster, NORTH)) {
+      assertThat(value(admin, "notes", GREETING, View.LINEARIZABLE)).isEqualTo(GREETING);
+      assertThat(admin.get("notes", Freezer.UNFLUSHED, View.LINEARIZABLE).value()).isPresent();
+      assertThatThrownBy(() -> north.write(newPayment())).hasMessageContaining("rehearsal");
+    }
+  }
+
+  /** An upgrade opens a data folder in place. With its marks, this one would wait as a copy. */
+  private void unpack(String name) throws IOException {
+    Path data = Files.createDirectories(folder.resolve(NODE + "/data"));
+    new Shell(folder)
+        .ok("tar xzf '%s' -C '%s' --exclude 'born-*'".formatted(frozen.resolve(name), data));
+  }
+
   private static Write newPayment() {
     return Write.call(
         "ledger.transfer",
@@ -234,6 +266,27 @@ class FrozenFormatsIT {
         .isEqualTo(shell.ok("tidemark ledger statement --dir . --json north/ops"));
     assertThat(shell.ok("tidemark scan --dir . l.acc")).contains("Operations");
     assertThat(shell.ok("tidemark scan --dir . l.grant")).contains("north/south", "read");
+    if (facts().replaced() != null) {
+      assertHoldsTheNewerRows(admin);
+    }
+  }
+
+  private static void assertHoldsTheNewerRows(TidemarkClient admin) {
+    View now = View.LINEARIZABLE;
+    assertThat(value(admin, "notes", NewerRows.REWRITTEN, now)).isEqualTo(NewerRows.SECOND_VALUE);
+    assertThat(query(admin, "payment", Map.of("reference", NewerRows.REFERENCE, "bank", "west")))
+        .contains("\"transfer\"", "\"amount\":300", "\"netting\"", "\"amount\":4");
+    assertThat(query(admin, "holds", Map.of("bank", "west")))
+        .contains("east/open", NewerRows.REFERENCE);
+    assertThat(query(admin, "cycle", Map.of("cycle", NewerRows.CYCLE, "bank", "west")))
+        .contains("\"EUR\":304");
+    assertThat(admin.scan(Tables.CYCLES.name(), KeyRange.ALL, now)).hasSizeGreaterThan(1);
+    assertThat(admin.scan("sys.audit", KeyRange.ALL, now))
+        .anySatisfy(row -> assertThat(row.value().asUtf8()).contains(NewerRows.FUNDING));
+  }
+
+  private static String query(TidemarkClient client, String name, Map<String, String> arguments) {
+    return client.query("ledger." + name, arguments, View.LINEARIZABLE).json().asUtf8();
   }
 
   /**
