@@ -93,3 +93,8 @@ So the changes above free cores, and hardly shorten a class. The check's time is
 - **A command** costs 1 to 1.4 s, and `Shell.eventually` starts them without a pause.
 
 Sharing a cluster among a class's tests would save more than any of these, but most of the long classes destroy theirs.
+
+## One class runs first, and alone
+
+`SlownessIT` requires `status` to name each fault within 10 s, and no cause in between. On a busy machine the nodes rightly name their processors. In a check at a load of about 150 it named a starved node after 9.7 s,
+against 5.7 to 6.4 s in four runs on cores of its own. So it now runs while the start caches are trained, before the other parts begin. The tests on real nodes waited for that training anyway.

@@ -137,6 +137,7 @@ class SlownessIT {
   void statusNamesEachFaultInTurnAndNothingInBetween() throws IOException {
     String sick = followers.getLast();
     try (var _ = new Traffic(10, () -> alder.writeAsync(pay("alder", 1)))) {
+      Await.until("the first waits", PATIENCE, () -> run("status").text.contains("at p50"));
       awaitCauses("no cause", PATIENCE, List::isEmpty);
       assertThat(run("status").text)
           .containsPattern("Waits +.* at p50")
