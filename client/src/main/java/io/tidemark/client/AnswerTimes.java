@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The client takes a <em>look</em> about once a second, and whenever the delay at its home has
  * doubled: it pings the nodes that could be quicker. It moves with a chance that grows with the
  * gain. So all clients leave a sick node at once, small differences even out without a stampede,
- * and equally busy nodes keep their clients. See {@code journal/going-round-slow-nodes.md}.
+ * and equally busy nodes keep their clients. Once all is well again, each client drifts back to its
+ * own choice among equals, or every stall would leave them uneven for good. See {@code
+ * journal/going-round-slow-nodes.md}.
  */
 final class AnswerTimes {
   /** A gain of this much is sure to move a client, if the other node is prompt. */
@@ -43,6 +45,9 @@ final class AnswerTimes {
 
   /** Its clients then drift away, even to the next region. */
   private static final long BUSY_LEADER_HANDICAP_NANOS = MILLISECONDS.toNanos(100);
+
+  /** The chance in each look that a client returns to its favourite, if both are prompt. */
+  private static final double RETURN_CHANCE = 0.25;
 
   private static final long MEAN_LOOK_GAP_NANOS = SECONDS.toNanos(1);
   private static final long LEAST_LOOK_GAP_NANOS = MILLISECONDS.toNanos(40);
@@ -70,6 +75,9 @@ final class AnswerTimes {
     boolean isPeer(Link link);
 
     boolean hasPeers();
+
+    /** The peer that this client has drawn for when all are equally quick, unless it is there. */
+    @Nullable Link favouriteElsewhere();
 
     /** Whether the home is not among the nodes that would be chosen if all were equally quick. */
     boolean isAway();
@@ -135,6 +143,7 @@ final class AnswerTimes {
         alarm.now() >= nextLookNanos
             && (delayNanos + handicapNanos(home) > NOISE_NANOS
                 || choice.isAway()
+                || choice.favouriteElsewhere() != null
                 || choice.wantsSpare());
     boolean isUrgent = delayNanos > Math.max(URGENT_NANOS, 2 * delayAtLookNanos);
     if ((isDue || isUrgent) && alarm.isDue(lookedAtNanos + LEAST_LOOK_GAP_NANOS)) {
@@ -190,6 +199,7 @@ final class AnswerTimes {
     reluctance = random.nextDouble();
     departures.values().removeIf(left -> alarm.now() - left.avoidedUntilNanos() > MEMORY_NANOS);
     for (Link link : nodes.links()) {
+      boolean mayReturn = mayReturnTo(link);
       // The leader's handicap depends on its load, which only its pong can tell.
       long leastExtraNanos =
           detourNanos(home, link) + Math.min(handicapNanos(link), LEADER_HANDICAP_NANOS);
@@ -197,7 +207,7 @@ final class AnswerTimes {
       boolean isNearer = detourNanos(link, home) > NOISE_NANOS;
       if (!link.equals(home)
           && choice.isFit(link)
-          && (couldWin || (choice.isAway() && isNearer) || choice.wantsSpare())) {
+          && (couldWin || mayReturn || (choice.isAway() && isNearer) || choice.wantsSpare())) {
         asked.add(link);
         link.ping();
         lookEndsAtNanos =
@@ -249,11 +259,21 @@ final class AnswerTimes {
 
   private boolean isWorthAMove(Link home, Link other, long delayNanos) {
     long gainNanos = gainNanos(home, other);
+    if (mayReturnTo(other) && gainNanos > -NOISE_NANOS / 2) {
+      return true;
+    }
     long pullNanos = isAvoided(other) ? -URGENT_NANOS : MOST_PULL_NANOS;
     // Between two nodes that both have a queue, only a share of the difference moves.
     long othersDelayNanos = delayNanos - gainNanos - 2 * detourNanos(home, other);
     return Math.min(gainNanos, delayNanos + pullNanos)
         > NOISE_NANOS + reluctance * Math.max(SURE_GAIN_NANOS, 4 * othersDelayNanos);
+  }
+
+  private boolean mayReturnTo(Link link) {
+    return reluctance < RETURN_CHANCE
+        && delayAtLookNanos < URGENT_NANOS
+        && link.equals(choice.favouriteElsewhere())
+        && !isAvoided(link);
   }
 
   private long gainNanos(Link home, Link other) {

@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.wire.v1.Leadership;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
@@ -70,8 +72,18 @@ final class Balancer implements AnswerTimes.Choice {
 
   private @Nullable Link home;
 
+  /** Ranks equal nodes for this client, so that all clients together share them evenly. */
+  private int lot;
+
+  private @Nullable Link favourite;
+
   /** The last home that was left only because its answers were overdue. */
   private @Nullable Link lateHome;
+
+  /**
+   * When the home was last overdue with all others. If it is late just after, it is only second.
+   */
+  private long spreadAtNanos = -BACKLOG_NANOS;
 
   private long firstGreetedAtNanos = Alarm.NEVER;
   private boolean heardEnough;
@@ -157,21 +169,31 @@ final class Balancer implements AnswerTimes.Choice {
     // If all are overdue then the cluster is slow, and moving would gain nothing. After an election
     // all are, and the first to answer again would get the whole region's clients.
     boolean wasBest = best.contains(home);
+    spreadAtNanos = spreads ? alarm.now() : spreadAtNanos;
     spreads = isCatchingUp() || !narrow(best, link -> !link.isOverdue());
     if (wasBest && !best.contains(home)) {
       lateHome = home;
     } else if (lateHome != null && (spreads || !lateHome.isOverdue())) {
-      home = spreads && best.contains(lateHome) ? lateHome : home;
+      boolean isExcused = spreads || alarm.now() - spreadAtNanos < BACKLOG_NANOS;
+      home = isExcused && best.contains(lateHome) ? lateHome : home;
       lateHome = null;
     }
     if (home == null || joining || !best.contains(home)) {
       drawnAtNanos = alarm.now();
-      int drawn = random.nextInt(best.size());
+      lot = starting ? random.nextInt() : lot;
+      int drawn = starting ? best.indexOf(highestRanked()) : random.nextInt(best.size());
       // A node that has only led so far has not compiled the code that serves clients.
       boolean isCold = isCatchingUp() && best.get(drawn).name().equals(nodes.formerLeader());
       home = best.get((drawn + (isCold ? 1 : 0)) % best.size());
       home = isFollower(home) ? home : best.get(0);
     }
+    favourite = highestRanked();
+  }
+
+  private Link highestRanked() {
+    ToLongFunction<Link> rank =
+        link -> new SplittableRandom((long) lot + link.name().hashCode()).nextLong();
+    return Collections.max(best, Comparator.comparing(this::isFollower).thenComparingLong(rank));
   }
 
   /** The home stays a choice, as only a look tells whether it is better to leave it. */
@@ -257,6 +279,7 @@ final class Balancer implements AnswerTimes.Choice {
       awayInTerm = isAway() || !best.contains(quicker) ? nodes.term() : -1;
       home = quicker;
       lateHome = null;
+      spreadAtNanos = -BACKLOG_NANOS;
       used = true;
     }
     feedSeats.follow(home);
@@ -271,6 +294,13 @@ final class Balancer implements AnswerTimes.Choice {
   @Override
   public boolean isPeer(Link link) {
     return best.contains(link);
+  }
+
+  @Override
+  public @Nullable Link favouriteElsewhere() {
+    return home == null || home.equals(favourite) || !isFollower(home) || areWaitsMisleading()
+        ? null
+        : favourite;
   }
 
   @Override

@@ -602,6 +602,22 @@ class SchedulingTest {
   }
 
   @Test
+  void theFirstNodeToAnswerAfterAStallOfAllDoesNotKeepItsNeighboursClient() {
+    warmUp(cluster.client());
+    near.forEach(Node::stall);
+    var _ = offer(5, 400);
+
+    spare.resume();
+    cluster.run(2);
+    home.resume();
+    cluster.run(50);
+    spare.requests.clear();
+    var _ = offer(5, 100);
+
+    assertThat(spare.requests).isEmpty();
+  }
+
+  @Test
   void theFirstFollowerToNameANewLeaderDoesNotGetItsNeighboursClients() {
     var clients = hundredClients();
     leader.kill();

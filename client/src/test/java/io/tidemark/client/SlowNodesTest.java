@@ -94,6 +94,21 @@ class SlowNodesTest {
   }
 
   @Test
+  void equalNeighboursShareTheirClientsEvenlyAgainAfterOneHasStalled() {
+    int before = one.requests.size();
+    one.reportLag(200);
+    write(1000);
+    write(500);
+    assertThat(one.requests).isEmpty();
+
+    one.reportLag(0);
+    write(20_000);
+    write(2000);
+
+    assertThat(one.requests).hasSizeBetween(before * 8 / 10, before * 12 / 10);
+  }
+
+  @Test
   void aClientThatSendsNothingHasLeftALaggingNodeBeforeItsNextRead() {
     one.requests.clear();
     one.reportLag(100);
