@@ -1,13 +1,29 @@
 # A call that is resent while it still runs can end two nodes
 
-Kind: crash or hang. State: open, with no test of its own.
+Kind: crash or hang. State: partly fixed; the rest is a [known issue](../../docs/known-issues.md#open-bugs).
 
 **Found by** a model that ran `ProceduresIT` twice at once, on two cores of a machine with a load of 90 to 110. Both runs lost two nodes. One had the tests' present compiler options, and one the earlier ones.
 
 **How it showed.** The call `hog` takes a third of the heap and then ends its process. It ran on both followers at the same time, which named it as a suspect 0.3 and 0.9 s apart, and both died. The leader lost its majority.
 
-**Cause.** The quarantine refuses a call only when a run of it begins, and a node names a call only once that has taken much memory. A second run that begins before then goes on. Most likely the client had left the slow node and resent the call, which was not traced.
+**Cause.** The client leaves a node that answers no ping for about 20 ms, and resends what it holds while the first attempt stays open. That is how a payment outruns a paused node. A starved node misses such a ping at any time.
+The quarantine refuses a call only when a run of it begins, and a node names a call only once that has taken three sixteenths of the heap, which takes `hog` two seconds. A second run that begins before then goes on.
+A trace in the client, at a load of 200 to 300, showed it leaving a silent node with an open attempt of `hog`, and in another case of `unlucky`.
 
-**A way to fix it.** A node that hears a peer name a call that it is running could stop its own run, with the nodes' names as a tie-break.
+**Fix.** The client keeps the names of the procedures that have answered it. A call of any other stays with its node until that has seemed lost for 2 s without a break, or its connection ends. A starved node speaks far more often than that, so it gets its time to name the call.
+That holds for queries too. A procedure that always ends its node never answers, so it is always treated with this care.
 
-**Test.** `ProceduresIT.aCallThatKilledOneNodeIsTriedOnNoOtherAlsoAfterItsRestart` fails on starved nodes, and passes otherwise.
+| Other way | Why not |
+| --- | --- |
+| A node stops its run when a peer names the same call. This page first proposed that | A run that obeys the brake ends no node anyway. The ones that do are inside the JDK or an initialiser, where nothing stops them. So the second run must not begin |
+| Name each long call to the peers at once | The starved node may read the request only after the second has begun it |
+| Wait 2 s from the call's sending | Starved, `hog` takes longer than that to be named |
+| Wait so before any call is resent | Each payment on a lost node would wait 2 s, where it now waits about 50 ms |
+
+**What is left.** A procedure that is usually quick, and fills the heap beyond stopping only for some arguments, is resent as quickly as a payment. The client could also hold back a call that its node has had for long while it still spoke.
+That was not built: the writes that a follower holds through an election look the same, and it would not help if the node fell silent first. A node that is paused for over 2 s in mid-run cannot be told from a dead one at all.
+
+**Tests.** `SchedulingTest.aProcedureThatHasNeverAnsweredIsNotStartedBesideAStarvedNodesRun` and `aCallLeavesAFrozenNodeAtOnceIfItsProcedureHasAnsweredAndOtherwiseAfterTwoSeconds` run on simulated time, and fail without the fix.
+`aLongCallOfAUsuallyQuickProcedureIsNotStartedBesideAStarvedNodesRun` is expected to fail.
+
+**Cost.** One look-up in a small set for each answer. A client's first calls of a procedure wait 2 s longer if their node is lost silently just then.

@@ -97,8 +97,11 @@ final class Link implements Environment.Listener {
   /** Whether all that it holds has been queued to go elsewhere too. */
   boolean left;
 
-  /** When to do that again, as something found no other node and stayed. */
+  /** When to do that again, as something stayed. */
   long leaveAgainAtNanos = Alarm.NEVER;
+
+  /** Since when, without a break, another node would have answered sooner. */
+  long lostSinceNanos = Alarm.NEVER;
 
   /**
    * Whether writes wait to hear of a leader from this node. It then counts as owing an answer, as a

@@ -46,6 +46,11 @@ abstract class Operation<T> {
     return route.kind() == Route.Kind.WRITE;
   }
 
+  /** The procedure that its attempts have called; empty if none. */
+  String procedure() {
+    return "";
+  }
+
   /** The next attempt, without its tag. */
   abstract Request.Builder request();
 

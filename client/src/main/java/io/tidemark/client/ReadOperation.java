@@ -26,6 +26,7 @@ final class ReadOperation<T> extends Operation<T> {
   private @Nullable TxId asked;
 
   private @Nullable TidemarkException notice;
+  private String procedure = "";
 
   ReadOperation(
       Route route,
@@ -42,7 +43,18 @@ final class ReadOperation<T> extends Operation<T> {
   }
 
   @Override
+  String procedure() {
+    return procedure;
+  }
+
+  @Override
   Request.Builder request() {
+    Request.Builder attempt = nextAttempt();
+    procedure = attempt.getQuery().getCall().getProcedure();
+    return attempt;
+  }
+
+  private Request.Builder nextAttempt() {
     if (!includesOwnWrites()) {
       return request.apply(options).setDespiteHeads(waitsForNothing());
     }

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -10,7 +11,9 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Welcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,13 @@ final class Scheduler implements Link.Owner {
 
   private static final Duration RETRY_AFTER = Duration.ofSeconds(1);
 
+  /**
+   * A run that fills a heap may be beyond stopping, and its node needs a while to warn the others.
+   * So a call of a procedure that has never answered stays this long with a node that seems lost,
+   * and may only be short of processor time. See journal/bugs/resent-call-kills-two-nodes.md.
+   */
+  private static final long UNTRIED_STAYS_NANOS = SECONDS.toNanos(2);
+
   private final Allowance allowance;
   private final Alarm alarm;
   private final Lateness lateness = new Lateness();
@@ -46,6 +56,9 @@ final class Scheduler implements Link.Owner {
 
   /** The links that {@linkplain Link#owesAnswer owe an answer}, which is usually one or none. */
   private final List<Link> inUse = new ArrayList<>();
+
+  /** The procedures that have answered this client, and the empty name of what calls none. */
+  private final Set<String> tried = new HashSet<>(Set.of(""));
 
   private long reviewAtNanos;
   private boolean writesWaited;
@@ -143,6 +156,7 @@ final class Scheduler implements Link.Owner {
     for (Link link : nodes.links()) {
       connected += link.isConnected() ? 1 : 0;
       boolean lost = isLost(link);
+      link.lostSinceNanos = lost ? Math.min(link.lostSinceNanos, alarm.now()) : Alarm.NEVER;
       if (lost && (!link.left || alarm.isDue(link.leaveAgainAtNanos))) {
         link.leaveAgainAtNanos = Alarm.NEVER;
         leave(link);
@@ -277,7 +291,15 @@ final class Scheduler implements Link.Owner {
     if (!balancer.isStranded(link)) {
       lateness.resent(alarm.now());
     }
-    link.forEachAttempt(operation -> requeue(link, operation));
+    long untriedLeaveAtNanos = link.lostSinceNanos + UNTRIED_STAYS_NANOS;
+    link.forEachAttempt(
+        operation -> {
+          if (tried.contains(operation.procedure()) || alarm.isDue(untriedLeaveAtNanos)) {
+            requeue(link, operation);
+          } else {
+            link.leaveAgainAtNanos = untriedLeaveAtNanos;
+          }
+        });
   }
 
   private void requeue(Link from, Operation<?> operation) {
@@ -351,6 +373,7 @@ final class Scheduler implements Link.Owner {
       failed(operation.isWrite() ? null : link, operation, error);
       return;
     }
+    tried.add(operation.procedure());
     operation.ended = true;
     allowance.release(operation);
     operation.future.complete(result);

@@ -35,6 +35,11 @@ abstract class WriteOperation<T> extends Operation<T> {
   }
 
   @Override
+  String procedure() {
+    return request.getCall().getProcedure();
+  }
+
+  @Override
   Request.Builder request() {
     WriteRequest attempt = request;
     if (isInDoubt() && attempt.getWait() == Wait.WAIT_PENDING) {

@@ -12,6 +12,7 @@ import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.HeadsChecked;
 import io.tidemark.wire.v1.Leadership;
 import io.tidemark.wire.v1.Purpose;
+import io.tidemark.wire.v1.QueryReply;
 import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -210,9 +211,14 @@ final class ModelCluster implements Environment {
     }
 
     void resume() {
-      frozen = false;
       stalled = false;
-      while (!held.isEmpty()) {
+      thaw();
+    }
+
+    /** Ends a freeze, but no stall. */
+    void thaw() {
+      frozen = false;
+      for (int left = held.size(); left > 0; left--) {
         held.remove().run();
       }
     }
@@ -269,7 +275,7 @@ final class ModelCluster implements Environment {
 
     private void unlessStalled(Runnable task) {
       if (stalled) {
-        held.add(task);
+        held.add(() -> unlessStalled(task));
       } else {
         task.run();
       }
@@ -362,6 +368,8 @@ final class ModelCluster implements Environment {
         var absent =
             Collections.nCopies(request.getGet().getKeysCount(), Value.getDefaultInstance());
         last.addReplies(reply.setGet(GetReply.newBuilder().addAllValues(absent)));
+      } else if (request.hasQuery()) {
+        last.addReplies(reply.setQuery(QueryReply.getDefaultInstance()));
       } else if (request.getWrite().getWait() == Wait.WAIT_PENDING) {
         reply.setWrite(write.setStatus(Status.STATUS_PENDING));
         push(ServerMessage.newBuilder().addReplies(reply));

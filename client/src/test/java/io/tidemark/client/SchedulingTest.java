@@ -12,6 +12,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.client.ModelCluster.Node;
+import io.tidemark.known.KnownIssue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -284,6 +285,66 @@ class SchedulingTest {
     assertThat(outcome).isCompleted();
     assertThat(spare.requests.getFirst().getWrite()).isEqualTo(home.requests.getFirst().getWrite());
     assertThat(attempts()).isEqualTo(2);
+  }
+
+  private CompletableFuture<?> call(String procedure, boolean isQuery) {
+    return isQuery
+        ? client.queryAsync(procedure, 1, View.COMMITTED)
+        : client.writeAsync(Write.call(procedure, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aProcedureThatHasNeverAnsweredIsNotStartedBesideAStarvedNodesRun(boolean isQuery) {
+    warmUp(cluster.client());
+
+    assertThat(attemptsOfALongCallOnAStarvedNode(isQuery)).isOne();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A long call of a procedure that has answered before is resent while it runs",
+      failsWith = "attempts of the long call")
+  void aLongCallOfAUsuallyQuickProcedureIsNotStartedBesideAStarvedNodesRun() {
+    warmUp(cluster.client());
+    var _ = call("hog", false);
+    cluster.run(50);
+    home.requests.clear();
+
+    assertThat(attemptsOfALongCallOnAStarvedNode(false)).as("attempts of the long call").isOne();
+  }
+
+  private int attemptsOfALongCallOnAStarvedNode(boolean isQuery) {
+    home.stall();
+    var _ = call("hog", isQuery);
+    cluster.run(500);
+
+    for (int stutter = 0; stutter < 4; stutter++) {
+      home.freeze();
+      cluster.run(1_000);
+      home.thaw();
+      cluster.run(50);
+    }
+    return attempts();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCallLeavesAFrozenNodeAtOnceIfItsProcedureHasAnsweredAndOtherwiseAfterTwoSeconds(
+      boolean isQuery) {
+    warmUp(cluster.client());
+    var _ = call("usual", isQuery);
+    cluster.run(50);
+    home.freeze();
+
+    var usual = call("usual", isQuery);
+    var untried = call("untried", isQuery);
+    cluster.run(90);
+    assertThat(usual).isCompleted();
+    cluster.run(1_900);
+    assertThat(untried).isNotDone();
+    cluster.run(100);
+    assertThat(untried).isCompleted();
   }
 
   @Test
