@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.rocks.files.ManifestFile;
+import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -24,15 +26,21 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class CheckpointFilesTest {
+  @Parameter boolean isAsOnANode;
   @TempDir Path temp;
   private Path checkpoint;
 
   @BeforeEach
   void makeCheckpoint() {
     checkpoint = temp.resolve("checkpoint");
-    try (Rig source = new Rig(temp.resolve("source"), Rig.SMALLEST)) {
+    try (Rig source = rigIn(temp.resolve("source"), Rig.SMALLEST)) {
       for (int flush = 0; flush < 2; flush++) {
         source.commit(
             writer -> {
@@ -120,7 +128,7 @@ class CheckpointFilesTest {
     Path largest =
         Collections.max(dataFiles(), Comparator.comparingLong(file -> file.toFile().length()));
     Files.write(largest, new byte[(int) Files.size(largest)]);
-    try (Rig receiver = new Rig(temp.resolve("receiver"), Rig.SMALLEST)) {
+    try (Rig receiver = rigIn(temp.resolve("receiver"), Rig.SMALLEST)) {
       TxId version = receiver.put(Rig.BALANCES, "old", "state");
 
       assertThatThrownBy(() -> receiver.engine.replaceWith(checkpoint))
@@ -139,5 +147,9 @@ class CheckpointFilesTest {
     return MoreFiles.listFiles(checkpoint).stream()
         .filter(file -> file.toString().matches(".*\\.(sst|blob)"))
         .toList();
+  }
+
+  private Rig rigIn(Path folder, EngineOptions options) {
+    return new Rig(folder, options, Shortcut.ALL, isAsOnANode);
   }
 }

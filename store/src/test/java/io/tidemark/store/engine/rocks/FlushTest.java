@@ -13,9 +13,11 @@ import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.history.History;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
@@ -29,19 +31,25 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.SstFileMetaData;
 
 /** A flush is stopped at each step by a folder where it wants to make a file. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 class FlushTest {
+  @Parameter boolean isAsOnANode;
   @TempDir Path temp;
   private Rig rig;
   private final List<TxId> versions = new ArrayList<>();
 
   @BeforeEach
   void open() {
-    rig = new Rig(temp.resolve("state"), Rig.SMALLEST);
+    rig = rigIn(temp.resolve("state"), Rig.SMALLEST);
     writeEveryTable();
     rig.engine.flush();
     rig.restart();
@@ -115,7 +123,7 @@ class FlushTest {
     byte[] bytes = Files.readAllBytes(staged);
     bytes[bytes.length / 2] ^= 1;
     Files.write(staged, bytes);
-    assertThatThrownBy(() -> new Rig(copy, Rig.SMALLEST).close())
+    assertThatThrownBy(() -> rigIn(copy, Rig.SMALLEST).close())
         .isInstanceOfSatisfying(
             EngineException.class,
             e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
@@ -159,7 +167,7 @@ class FlushTest {
     var files = new ColumnFiles(rig.engine.state().database(), Column.DATED).levels();
     assertThat(files.getFirst()).isEmpty();
     assertThat(files.getLast()).hasSize(20);
-    try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
+    try (Rig crashed = rigIn(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
       assertThat(crashed.engine.position()).isEqualTo(versions.getLast());
       assertReadsAsTheModel(crashed);
     }
@@ -178,7 +186,7 @@ class FlushTest {
   void filesIngestedAgainAfterACrashChangeNothing() throws IOException {
     writeEveryTable();
     rig.engine.flush();
-    try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
+    try (Rig crashed = rigIn(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
       assertThat(crashed.engine.position()).isEqualTo(versions.getLast());
       assertReadsAsTheModel(crashed);
     }
@@ -190,7 +198,7 @@ class FlushTest {
     rig.engine.flush();
     Path copy = rig.filesOnDisk(temp.resolve("crashed"));
     Files.delete(copy.resolve("db/staged-2-append"));
-    assertThatThrownBy(() -> new Rig(copy, Rig.SMALLEST))
+    assertThatThrownBy(() -> rigIn(copy, Rig.SMALLEST))
         .isInstanceOfSatisfying(
             EngineException.class,
             e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
@@ -239,5 +247,9 @@ class FlushTest {
             .isEqualTo(new History(rig.model).digest(version));
       }
     }
+  }
+
+  private Rig rigIn(Path folder, EngineOptions options) {
+    return new Rig(folder, options, Shortcut.ALL, isAsOnANode);
   }
 }
