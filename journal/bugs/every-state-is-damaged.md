@@ -27,7 +27,7 @@ Its first check that a file is the listed table compared the first key, and refu
 **Spans.** RocksDB's list of files keeps each table's range of its own sequence numbers through every compaction. So each flush now stores a mark that ties such a number to its position (`TableSpans`), and the list then says which versions a lost table can have held. A state that is being loaded makes no marks. Two cures follow:
 
 - For rows that are written once, `SoundTables` passes over a table that has none of the wanted versions, and the repair divides the column by time.
-- In any column, the log can stand in for a table whose span it still covers. `RewoundState` links the files into a scratch folder, strikes that table from a copy of the list, and lets RocksDB read the rest. The log is replayed from where the span begins. This needs no peer.
+- In any column, the log can stand in for a table whose span it still covers. `RewoundState` links the files into a scratch folder, strikes that table from a copy of the list, and lets RocksDB read the rest. The log is replayed from where the span begins. This needs no peer. [Large values](log-did-not-replace-large-values.md) need two more steps.
 
 The second cure first brought a deleted row back. A compaction had dropped the delete under a later write, which was then lost, and the replay took the key for one that came and went within a flush. So the replay now keeps every delete (`aRowThatALostTableHadHiddenDoesNotComeBack`).
 

@@ -106,14 +106,14 @@ final class RangeRepairDriver {
     }
   }
 
-  /** Takes the writes of this node's recent tables that are damaged from its log. */
+  /** Takes the writes of this node's recent files that are damaged from its log. */
   private boolean assembleWithTheLog(List<PeerDamagedState> peers, Transfers.Installer installer)
       throws InterruptedException {
     try (RewoundState rewound =
-        RewoundState.of(folders.state(), folders.rewound(), log.base().seqno()).orElse(null)) {
+        RewoundState.of(folders.state(), folders.rewound(), log.base()).orElse(null)) {
       return rewound != null && assemble(rewound, peers, installer);
     } catch (IOException | EngineException e) {
-      LOG.info("The log cannot stand in for this node's damaged tables: {}", e.getMessage());
+      LOG.info("The log cannot stand in for this node's damaged files: {}", e.getMessage());
       return false;
     } finally {
       Folders.deleteTree(folders.rewound());

@@ -5,10 +5,12 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.TxBatch;
+import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.DamagedState.Page;
 import io.tidemark.store.engine.DamagedState.Wanted;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.files.SoundTables;
@@ -16,7 +18,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts one sound state together from several that are damaged in different places.
@@ -27,7 +32,8 @@ import java.util.Optional;
  * replaying the log as far as any source has come gives exactly the state there. It has no history.
  *
  * <p>A source may lack writes after {@code base}, and then show an outdated row for their keys. The
- * replay writes each of those keys again.
+ * replay writes each of those keys again. Such a row's large value may be gone. A <em>filler</em>
+ * then takes its place, and the repair fails if any is left after the replay.
  */
 public final class RangeRepair {
   /** The committed log. */
@@ -44,6 +50,8 @@ public final class RangeRepair {
   private final List<DamagedState> sources;
   private final TxId base;
   private final RocksEngine engine;
+  private final Bytes filler = Bytes.utf8(UUID.randomUUID().toString());
+  private @Nullable EngineException firstGap;
   private TxId goal;
   private long requestFloorMillis;
 
@@ -71,6 +79,7 @@ public final class RangeRepair {
       }
     }
     rangeRepair.replay(log);
+    rangeRepair.requireNoFiller();
   }
 
   private void copy(Wanted all) throws InterruptedException {
@@ -78,7 +87,7 @@ public final class RangeRepair {
       var rest = new Wanted(from, all.after(), all.through());
       Page page;
       try {
-        page = read(rest);
+        page = readOrFill(rest);
       } catch (EngineException e) {
         // Rows that are written once can be divided by time, which each replica does at other
         // points.
@@ -97,6 +106,50 @@ public final class RangeRepair {
       goal = page.reach().most().seqno() > goal.seqno() ? page.reach().most() : goal;
       requestFloorMillis = Math.max(requestFloorMillis, page.requestFloorMillis());
       from = page.next();
+    }
+  }
+
+  /** A filler is the last resort, since another source may have the value. */
+  private Page readOrFill(Wanted wanted) throws InterruptedException {
+    try {
+      return read(wanted);
+    } catch (EngineException e) {
+      Page page = readWithFiller(wanted).orElseThrow(() -> e);
+      firstGap = Objects.requireNonNullElse(firstGap, e);
+      return page;
+    }
+  }
+
+  private Optional<Page> readWithFiller(Wanted wanted) {
+    if (Family.ofKey(wanted.from().array()) != Family.LARGE) {
+      return Optional.empty();
+    }
+    try {
+      return sources.stream()
+          .flatMap(source -> source.readWithFiller(wanted, filler).stream())
+          .filter(page -> page.reach().least().seqno() >= base.seqno())
+          .findFirst();
+    } catch (EngineException _) {
+      return Optional.empty();
+    }
+  }
+
+  private void requireNoFiller() {
+    if (firstGap == null) {
+      return;
+    }
+    byte code = Family.LARGE.code();
+    try (View view = engine.view();
+        Cursor rows = view.scan(new byte[] {code}, new byte[] {code, (byte) 0xFF})) {
+      while (rows.next()) {
+        if (rows.value().bytes().equals(filler)) {
+          throw new EngineException(
+              EngineException.Kind.DAMAGED,
+              "a large value of %s can be read nowhere, and the log does not replace it"
+                  .formatted(rows.value().version()),
+              firstGap);
+        }
+      }
     }
   }
 

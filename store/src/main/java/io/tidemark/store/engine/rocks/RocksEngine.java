@@ -185,6 +185,7 @@ public final class RocksEngine implements Engine {
             open.database(),
             open.record()::files,
             wanted,
+            null,
             () -> new Reach(open.flusher().flushed(), open.position()));
       }
     };

@@ -30,29 +30,32 @@ final class StoredPage {
 
   private final Path folder;
   private final DamagedState.Wanted wanted;
+  private final @Nullable Bytes filler;
   private final List<Row> rows = new ArrayList<>();
   private long bytes;
   private @Nullable Bytes next;
 
-  private StoredPage(Path folder, DamagedState.Wanted wanted) {
+  private StoredPage(Path folder, DamagedState.Wanted wanted, @Nullable Bytes filler) {
     this.folder = folder;
     this.wanted = wanted;
+    this.filler = filler;
   }
 
   static DamagedState.Page read(
       Database database,
       Supplier<RecordFiles> files,
       DamagedState.Wanted wanted,
+      @Nullable Bytes filler,
       Supplier<DamagedState.Reach> reach) {
     try {
-      return read(database, database.live(), files, wanted, reach);
+      return read(database, database.live(), files, wanted, filler, reach);
     } catch (EngineException e) {
       Column column = Column.ofKey(wanted.from().array());
       if (e.kind() != EngineException.Kind.DAMAGED || !SoundTables.canRead(column)) {
         throw e;
       }
       try (var tables = new SoundTables(database, column, wanted)) {
-        return read(database, tables, files, wanted, reach);
+        return read(database, tables, files, wanted, filler, reach);
       }
     }
   }
@@ -63,11 +66,12 @@ final class StoredPage {
       RecordSource records,
       Supplier<RecordFiles> files,
       DamagedState.Wanted wanted,
+      @Nullable Bytes filler,
       Supplier<DamagedState.Reach> reach) {
     boolean isFrozen = Family.ofKey(wanted.from().array()) == Family.REQUESTS;
     long floorMillis = isFrozen ? Expiry.storedFloorMillis(database) : 0;
     var least = reach.get().least();
-    var page = new StoredPage(database.folder(), wanted);
+    var page = new StoredPage(database.folder(), wanted, filler);
     page.scan(database.live(), records, files);
     return new DamagedState.Page(
         page.rows, page.next, new DamagedState.Reach(least, reach.get().most()), floorMillis);
@@ -110,7 +114,7 @@ final class StoredPage {
     if (wanted.after() < value.seqno() && value.seqno() <= wanted.through()) {
       ValuePlace place = ValuePlace.of(value);
       if (place != null) {
-        value = Frames.salvage(folder, key, place);
+        value = valueAt(key, place);
         bytes += place.valueBytes();
       }
       rows.add(new Row(Bytes.wrap(key), value.bytes(), value.version()));
@@ -118,5 +122,16 @@ final class StoredPage {
     next = Bytes.wrap(key).successor();
     bytes += (long) key.length + stored.length;
     return bytes < PAGE_BYTES;
+  }
+
+  private Versioned valueAt(byte[] key, ValuePlace place) {
+    try {
+      return Frames.salvage(folder, key, place);
+    } catch (EngineException e) {
+      if (filler == null || e.kind() != EngineException.Kind.DAMAGED) {
+        throw e;
+      }
+      return new Versioned(place.term(), place.seqno(), filler.array());
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.Refusals;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -28,7 +29,12 @@ public final class UnusableState implements DamagedState, AutoCloseable {
   }
 
   @Override
-  public synchronized Page read(Wanted wanted) {
+  public Page read(Wanted wanted) {
+    return read(wanted, null);
+  }
+
+  /** The filler, if there is one, is given for each large value that cannot be read. */
+  synchronized Page read(Wanted wanted, @Nullable Bytes filler) {
     if (closed) {
       throw Refusals.closed();
     }
@@ -36,7 +42,7 @@ public final class UnusableState implements DamagedState, AutoCloseable {
     if (database == null) {
       database = open();
     }
-    return StoredPage.read(database, this::recordFiles, wanted, this::reach);
+    return StoredPage.read(database, this::recordFiles, wanted, filler, this::reach);
   }
 
   /**

@@ -10,7 +10,6 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
@@ -19,11 +18,13 @@ import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.SoundTables;
+import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.history.RangeRepair;
 import io.tidemark.store.history.StateDigest;
 import io.tidemark.store.os.Trees;
@@ -40,6 +41,8 @@ import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,12 +57,14 @@ import org.rocksdb.SstFileReader;
 /** Two replicas that have flushed at different points, and stopped at different versions. */
 class MosaicTest {
   private static final Space PAYMENTS = new Space(Family.RECORD, "payments");
+  private static final Space DETAILS = Rig.SPACES.get(2);
   private static final int BEHIND = 240;
   private static final int AHEAD = 300;
 
   private final List<TxBatch> log = new ArrayList<>();
   private final List<UnusableState> opened = new ArrayList<>();
   private Random random = new Random(1);
+  private boolean isAsOnANode = true;
   @TempDir Path temp;
 
   @AfterEach
@@ -166,7 +171,7 @@ class MosaicTest {
             writer -> writer.write(fleeting, null),
             writer -> writer.insert(fleeting, new byte[8]),
             writer -> writer.write(fleeting, null));
-    Rig rig = new Rig(temp.resolve(prefix + "ahead"), Rig.SMALLEST);
+    Rig rig = rigIn(temp.resolve(prefix + "ahead"), Rig.SMALLEST);
     try (rig;
         var behind = RocksEngine.open(temp.resolve(prefix + "behind"), Rig.SMALLEST)) {
       for (int seqno = 1; seqno <= steps.size(); seqno++) {
@@ -217,7 +222,7 @@ class MosaicTest {
   @Test
   void aRowThatALostTableHadHiddenDoesNotComeBack() throws Exception {
     byte[] key = Rig.key(Rig.BALANCES, "k");
-    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST);
     try (rig) {
       for (int seqno = 1; seqno <= 4; seqno++) {
         boolean inserts = seqno % 2 == 1;
@@ -249,7 +254,7 @@ class MosaicTest {
   void aStateThatWasCompactedAndRestartedAtRandomIsRewoundExactly(long seed) throws Exception {
     random = new Random(seed);
     List<Column> columns = List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.UNDATED);
-    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST);
     try (rig) {
       for (int seqno = 1; seqno <= AHEAD; seqno++) {
         try (View before = rig.model.view()) {
@@ -302,25 +307,113 @@ class MosaicTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "The log cannot replace a table once the large values that it replaced have expired",
-      failsWith = "can be read nowhere")
   void theLogStandsInForATableWhoseReplacedValuesHaveExpired() throws Exception {
     assertLogStandsInForNewestLargeTable(rewriteLargeValues(Duration.ZERO));
   }
 
   @Test
-  @KnownIssue(
-      value = "The log cannot replace a damaged file of large values",
-      failsWith = "the state before the damaged file")
   void theLogStandsInForTheNewestFileOfValues() throws Exception {
     Rig rig = rewriteLargeValues(Duration.ofHours(1));
     Path newest = files("ahead", ".blob").getLast();
     Files.write(newest, new byte[(int) Files.size(newest)]);
 
+    assertThat(rewound("ahead", 3)).as("once the log is trimmed").isEmpty();
     try (RewoundState rewound = rewound("ahead", 1).orElse(null)) {
       assertThat(rewound).as("the state before the damaged file").isNotNull();
       assertWholeFrom(rewound.reach().least(), rig, rewound);
+    }
+  }
+
+  @Test
+  void theLogStandsInForAFileOfValuesThatItBeginsWithin() throws Exception {
+    Rig rig = writeLargeRows(List.of("a"), List.of("a", "a", "b"));
+    Files.delete(files("ahead", ".blob").getLast());
+
+    assertThat(rewound("ahead", 3)).isEmpty();
+    try (RewoundState rewound = rewound("ahead", 2).orElseThrow()) {
+      assertWholeFrom(log.get(1).last(), rig, rewound);
+    }
+  }
+
+  @Test
+  void aFileOfValuesThatOnlyTheHistoryNeedsIsGivenUp() throws Exception {
+    Rig rig = writeLargeRows(List.of("a"), List.of("a"));
+    Files.delete(files("ahead", ".blob").getFirst());
+
+    try (RewoundState rewound = rewound("ahead", 2).orElseThrow()) {
+      assertWholeFrom(rewound.reach().least(), rig, rewound);
+    }
+  }
+
+  @Test
+  void aLostValueThatTheLogDoesNotWriteAgainIsNotPassedOver() throws Exception {
+    Rig rig = writeLargeRows(List.of("a", "b"), List.of("a"));
+    Files.delete(byAge(tables("ahead", Column.LARGE)).getLast());
+    Files.delete(files("ahead", ".blob").getFirst());
+
+    try (RewoundState rewound = rewound("ahead", 2).orElseThrow()) {
+      assertThatThrownBy(() -> assertWholeFrom(rewound.reach().least(), rig, rewound))
+          .hasMessageContaining("the log does not replace it");
+    }
+  }
+
+  /** Each key in a transaction of its own, and each list in a flush. */
+  private Rig writeLargeRows(List<String> first, List<String> second) {
+    try (Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST)) {
+      rig.engine.state().database().endCompactions();
+      for (List<String> keys : List.of(first, second)) {
+        for (String key : keys) {
+          log.add(rig.prepare(writer -> writer.write(Rig.key(DETAILS, key), noise(5_000))));
+          rig.engine.apply(List.of(log.getLast()));
+        }
+        rig.engine.flush();
+      }
+      return rig;
+    }
+  }
+
+  /** Values die, move and expire at random. Then one or two of their files or tables are lost. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aLoneStateThatLacksLargeValuesGivesTheTrueStateOrNone(long seed) throws Exception {
+    random = new Random(seed);
+    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
+    try (rig) {
+      for (int seqno = 1; seqno <= 24; seqno++) {
+        log.add(rig.prepare(this::rewriteSomeLargeRows));
+        rig.engine.apply(List.of(log.getLast()));
+        if (random.nextInt(4) == 0) {
+          rig.pass(Duration.ofSeconds(1));
+          rig.engine.state().collector().finish();
+        }
+      }
+    }
+    List<Path> all = new ArrayList<>(tables("ahead", Column.LARGE));
+    all.addAll(files("ahead", ".blob"));
+    spoilSome(all, 1 + random.nextInt(2));
+
+    try (RewoundState rewound = rewound("ahead", 1 + random.nextInt(20)).orElse(null)) {
+      if (rewound != null) {
+        assertWholeFrom(rewound.reach().least(), rig, rewound);
+      }
+    } catch (EngineException e) {
+      assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED);
+    }
+  }
+
+  /** A flush leaves a mark only if it writes a table itself, as for any request's ID. */
+  private void writeSmallRowIfEmbedded(BatchWriter writer) {
+    if (!isAsOnANode) {
+      writer.write(Rig.key(Rig.BALANCES, "a"), noise(8));
+    }
+  }
+
+  private void rewriteSomeLargeRows(BatchWriter writer) {
+    writeSmallRowIfEmbedded(writer);
+    for (int key = 0; key < 40; key++) {
+      if (random.nextInt(2 + key / 4) == 0) {
+        writer.write(Rig.key(DETAILS, "k" + key), random.nextInt(8) == 0 ? null : noise(50_000));
+      }
     }
   }
 
@@ -334,14 +427,19 @@ class MosaicTest {
 
   /** Three times, each with a flush of its own. */
   private Rig rewriteLargeValues(Duration history) {
-    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST.withHistory(history, 1 << 30));
+    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST.withHistory(history, 1 << 30));
     try (rig) {
+      if (!isAsOnANode) {
+        // RocksDB may reclaim the dead values by merging all tables into one of no known age.
+        rig.engine.state().database().endCompactions();
+      }
       for (int version = 0; version < 3; version++) {
         log.add(
             rig.prepare(
                 writer -> {
+                  writeSmallRowIfEmbedded(writer);
                   for (int key = 0; key < 120; key++) {
-                    writer.write(Rig.key(Rig.SPACES.get(2), "k" + key), noise(50_000));
+                    writer.write(Rig.key(DETAILS, "k" + key), noise(50_000));
                   }
                 }));
         rig.engine.apply(List.of(log.getLast()));
@@ -364,8 +462,11 @@ class MosaicTest {
     }
   }
 
-  private Optional<RewoundState> rewound(String replica, long logBase) throws IOException {
-    return RewoundState.of(temp.resolve(replica + "/db"), temp.resolve("links" + logBase), logBase);
+  private Optional<RewoundState> rewound(String replica, int logBase) throws IOException {
+    return RewoundState.of(
+        temp.resolve(replica + "/db"),
+        temp.resolve("links" + logBase),
+        log.get(logBase - 1).last());
   }
 
   /** So the tables that are left do not show which versions a missing one held. */
@@ -482,6 +583,51 @@ class MosaicTest {
     assertWholeOrRefused(rig);
   }
 
+  /** The cases in which it matters that RocksDB has the large values and makes the compactions. */
+  @Nested
+  class InAnEmbeddedStoresFormat {
+    @BeforeEach
+    void chooseFormat() {
+      isAsOnANode = false;
+    }
+
+    @Test
+    void oneLacksAFileOfValuesAndTheOtherATableOfBalances() throws Exception {
+      oneLacksAFileOfValuesAndTheOtherATable(Column.SMALL);
+    }
+
+    @Test
+    void theLogStandsInForARecentTableOfLargeRows() throws Exception {
+      theLogStandsInForARecentTable(Column.LARGE);
+    }
+
+    @Test
+    void theLogStandsInForOneOfRocksDbsFilesOfValues() throws Exception {
+      theLogStandsInForTheNewestFileOfValues();
+    }
+
+    @Test
+    void aStateThatRocksDbCompactedAtRandomIsRewoundExactly() throws Exception {
+      aStateThatWasCompactedAndRestartedAtRandomIsRewoundExactly(1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("io.tidemark.store.engine.rocks.MosaicTest#seeds")
+    void anyDamageToEitherGivesTheTrueStateOrNone(long seed) throws Exception {
+      anyDamageGivesTheTrueStateOrNone(seed);
+    }
+
+    @ParameterizedTest
+    @MethodSource("io.tidemark.store.engine.rocks.MosaicTest#seeds")
+    void lostValuesOfALoneStateGiveTheTrueStateOrNone(long seed) throws Exception {
+      aLoneStateThatLacksLargeValuesGivesTheTrueStateOrNone(seed);
+    }
+  }
+
+  private Rig rigIn(Path folder, EngineOptions options) {
+    return new Rig(folder, options, Shortcut.ALL, isAsOnANode);
+  }
+
   private void spoilSome(List<Path> all, int count) throws IOException {
     List<Path> files = new ArrayList<>(all);
     files.removeIf(file -> file.toFile().length() == 0);
@@ -519,7 +665,7 @@ class MosaicTest {
   }
 
   private Rig run(Consumer<Database> prepare) {
-    return run(new Rig(temp.resolve("ahead"), Rig.SMALLEST), prepare);
+    return run(rigIn(temp.resolve("ahead"), Rig.SMALLEST), prepare);
   }
 
   private Rig run(Rig rig, Consumer<Database> prepare) {
@@ -548,7 +694,7 @@ class MosaicTest {
 
   /** The same with many tables that each overlap the one before, and so stay in level 0. */
   private Rig runUncompacted() {
-    try (Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+    try (Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST);
         var behind = RocksEngine.open(temp.resolve("behind"), Rig.SMALLEST)) {
       rig.engine.state().database().endCompactions();
       behind.state().database().endCompactions();

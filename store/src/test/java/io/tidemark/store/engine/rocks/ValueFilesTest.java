@@ -219,7 +219,7 @@ class ValueFilesTest {
     rig.close();
     Files.delete(folder.resolve(DataFiles.nameOf(tables.getFirst().getFirst())));
 
-    assertThat(RewoundState.of(folder, temp.resolve("scratch"), 1)).isEmpty();
+    assertThat(RewoundState.of(folder, temp.resolve("scratch"), new TxId(1, 1))).isEmpty();
   }
 
   @Test

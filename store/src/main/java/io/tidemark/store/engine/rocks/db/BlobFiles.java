@@ -31,7 +31,7 @@ public final class BlobFiles {
 
   private BlobFiles() {}
 
-  static boolean isOne(String name) {
+  public static boolean isOne(String name) {
     return name.endsWith(".blob");
   }
 

@@ -110,6 +110,16 @@ public final class DataFiles {
     }
   }
 
+  /** Whether a file can be read, and passes its {@link #check}. */
+  public static boolean isSound(Path file, OptionalInt recorded) {
+    try {
+      check(file, recorded, _ -> {});
+      return true;
+    } catch (EngineException _) {
+      return false;
+    }
+  }
+
   /** Runs a writer of tables again, as long as it fails a {@link #checkJustWritten}. */
   public static void writeUntilSound(Runnable write) {
     for (int tries = 1; ; tries++) {

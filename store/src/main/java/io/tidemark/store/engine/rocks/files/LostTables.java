@@ -1,7 +1,9 @@
 package io.tidemark.store.engine.rocks.files;
 
+import com.google.common.base.Suppliers;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.db.BlobFiles;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -17,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.Supplier;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 
@@ -43,13 +46,16 @@ public final class LostTables {
     try (var database = Database.openDamaged(target)) {
       var spans = new TableSpans(database);
       long movedAt = movedAt(database);
+      Supplier<Boolean> lacksBlobs = Suppliers.memoize(() -> lacksBlobs(database));
       for (LiveFileMetaData table : database.call(RocksDB::getLiveFilesMetaData)) {
         Column column = Column.named(table.columnFamilyName());
         TxId after = spans.after(table);
         if ((column.hasDeletes() || SoundTables.canRead(column))
             && after.seqno() >= Math.max(1, seqno)
             && (column != Column.LARGE || after.seqno() > movedAt)
-            && !isSound(target.resolve(DataFiles.nameOf(table)))) {
+            && ((column == Column.LARGE && lacksBlobs.get())
+                || !DataFiles.isSound(
+                    target.resolve(DataFiles.nameOf(table)), OptionalInt.empty()))) {
           ManifestFile.removeTable(
               list, database.handle(column).getID(), table.level(), TableSpans.numberOf(table));
           starts.add(after);
@@ -57,6 +63,14 @@ public final class LostTables {
       }
     }
     return starts.stream().min(Comparator.naturalOrder());
+  }
+
+  /** Whether one of RocksDB's own files of values is damaged. Any table may point into it. */
+  private static boolean lacksBlobs(Database database) {
+    return database.files().entrySet().stream()
+        .filter(file -> BlobFiles.isOne(file.getKey()))
+        .anyMatch(
+            file -> !DataFiles.isSound(database.folder().resolve(file.getKey()), file.getValue()));
   }
 
   /** The row of a value that has moved is as new as its table, yet the log would not write it. */
@@ -89,14 +103,5 @@ public final class LostTables {
       }
     }
     return target.resolve(list);
-  }
-
-  private static boolean isSound(Path table) {
-    try {
-      DataFiles.check(table, OptionalInt.empty(), _ -> {});
-      return true;
-    } catch (EngineException _) {
-      return false;
-    }
   }
 }

@@ -94,6 +94,15 @@ public final class TableSpans {
         .orElse(TxId.ZERO);
   }
 
+  /** The latest version before a sequence number at which a flush is known to have ended. */
+  TxId markBefore(long seqno) {
+    return marks.stream()
+        .map(Mark::position)
+        .filter(position -> position.seqno() < seqno)
+        .max(Comparator.naturalOrder())
+        .orElse(TxId.ZERO);
+  }
+
   /**
    * None came after this sequence number. A compaction may zero RocksDB's, which then say nothing.
    */
