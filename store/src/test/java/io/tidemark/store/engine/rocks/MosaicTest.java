@@ -40,14 +40,16 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
@@ -73,8 +75,17 @@ class MosaicTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"META", "SMALL", "APPEND", "RECORD", "UNDATED", "UNDO"})
-  void oneLacksAFileOfValuesAndTheOtherATable(Column column) throws Exception {
+  @CsvSource({
+    "META, true",
+    "SMALL, true",
+    "APPEND, true",
+    "RECORD, true",
+    "UNDATED, true",
+    "UNDO, true",
+    "SMALL, false"
+  })
+  void oneLacksAFileOfValuesAndTheOtherATable(Column column, boolean isAsOnANode) throws Exception {
+    this.isAsOnANode = isAsOnANode;
     Rig rig = run();
     Files.delete(files("ahead", ".blob").getFirst());
     Files.delete(tables("behind", column).getLast());
@@ -125,8 +136,16 @@ class MosaicTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"SMALL", "LARGE", "APPEND", "RECORD", "UNDATED"})
-  void theLogStandsInForARecentTable(Column column) throws Exception {
+  @CsvSource({
+    "SMALL, true",
+    "LARGE, true",
+    "APPEND, true",
+    "RECORD, true",
+    "UNDATED, true",
+    "LARGE, false"
+  })
+  void theLogStandsInForARecentTable(Column column, boolean isAsOnANode) throws Exception {
+    this.isAsOnANode = isAsOnANode;
     Rig rig = run(Database::endCompactions);
     Files.delete(byAge(tables("ahead", column)).get(2));
 
@@ -250,8 +269,10 @@ class MosaicTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
-  void aStateThatWasCompactedAndRestartedAtRandomIsRewoundExactly(long seed) throws Exception {
+  @MethodSource("seedsAndFormats")
+  void aStateThatWasCompactedAndRestartedAtRandomIsRewoundExactly(long seed, boolean isAsOnANode)
+      throws Exception {
+    this.isAsOnANode = isAsOnANode;
     random = new Random(seed);
     List<Column> columns = List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.UNDATED);
     Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST);
@@ -311,8 +332,10 @@ class MosaicTest {
     assertLogStandsInForNewestLargeTable(rewriteLargeValues(Duration.ZERO));
   }
 
-  @Test
-  void theLogStandsInForTheNewestFileOfValues() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLogStandsInForTheNewestFileOfValues(boolean isAsOnANode) throws Exception {
+    this.isAsOnANode = isAsOnANode;
     Rig rig = rewriteLargeValues(Duration.ofHours(1));
     Path newest = files("ahead", ".blob").getLast();
     Files.write(newest, new byte[(int) Files.size(newest)]);
@@ -374,8 +397,10 @@ class MosaicTest {
 
   /** Values die, move and expire at random. Then one or two of their files or tables are lost. */
   @ParameterizedTest
-  @MethodSource("seeds")
-  void aLoneStateThatLacksLargeValuesGivesTheTrueStateOrNone(long seed) throws Exception {
+  @MethodSource("seedsAndFormats")
+  void aLoneStateThatLacksLargeValuesGivesTheTrueStateOrNone(long seed, boolean isAsOnANode)
+      throws Exception {
+    this.isAsOnANode = isAsOnANode;
     random = new Random(seed);
     Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
     try (rig) {
@@ -572,8 +597,9 @@ class MosaicTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seeds")
-  void anyDamageGivesTheTrueStateOrNone(long seed) throws Exception {
+  @MethodSource("seedsAndFormats")
+  void anyDamageGivesTheTrueStateOrNone(long seed, boolean isAsOnANode) throws Exception {
+    this.isAsOnANode = isAsOnANode;
     random = new Random(seed);
     Rig rig = run();
     for (String replica : List.of("ahead", "behind")) {
@@ -581,47 +607,6 @@ class MosaicTest {
     }
 
     assertWholeOrRefused(rig);
-  }
-
-  /** The cases in which it matters that RocksDB has the large values and makes the compactions. */
-  @Nested
-  class InAnEmbeddedStoresFormat {
-    @BeforeEach
-    void chooseFormat() {
-      isAsOnANode = false;
-    }
-
-    @Test
-    void oneLacksAFileOfValuesAndTheOtherATableOfBalances() throws Exception {
-      oneLacksAFileOfValuesAndTheOtherATable(Column.SMALL);
-    }
-
-    @Test
-    void theLogStandsInForARecentTableOfLargeRows() throws Exception {
-      theLogStandsInForARecentTable(Column.LARGE);
-    }
-
-    @Test
-    void theLogStandsInForOneOfRocksDbsFilesOfValues() throws Exception {
-      theLogStandsInForTheNewestFileOfValues();
-    }
-
-    @Test
-    void aStateThatRocksDbCompactedAtRandomIsRewoundExactly() throws Exception {
-      aStateThatWasCompactedAndRestartedAtRandomIsRewoundExactly(1);
-    }
-
-    @ParameterizedTest
-    @MethodSource("io.tidemark.store.engine.rocks.MosaicTest#seeds")
-    void anyDamageToEitherGivesTheTrueStateOrNone(long seed) throws Exception {
-      anyDamageGivesTheTrueStateOrNone(seed);
-    }
-
-    @ParameterizedTest
-    @MethodSource("io.tidemark.store.engine.rocks.MosaicTest#seeds")
-    void lostValuesOfALoneStateGiveTheTrueStateOrNone(long seed) throws Exception {
-      aLoneStateThatLacksLargeValuesGivesTheTrueStateOrNone(seed);
-    }
   }
 
   private Rig rigIn(Path folder, EngineOptions options) {
@@ -646,6 +631,13 @@ class MosaicTest {
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 4));
+  }
+
+  /** Every other seed also runs in an embedded store's format. */
+  static Stream<Arguments> seedsAndFormats() {
+    return Stream.concat(
+        seeds().mapToObj(seed -> Arguments.of(seed, true)),
+        seeds().filter(seed -> seed % 2 == 1).mapToObj(seed -> Arguments.of(seed, false)));
   }
 
   private void spoil(Path file) throws IOException {
