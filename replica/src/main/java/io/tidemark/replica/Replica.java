@@ -52,6 +52,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica {
   private final Log log;
+  private final Store store;
   private final Environment environment;
   private final LongSupplier clock;
   private final List<Runnable> outbox = new ArrayList<>();
@@ -88,6 +89,7 @@ public final class Replica {
       LongSupplier clock,
       RandomGenerator random) {
     this.log = log;
+    this.store = store;
     this.environment = environment;
     this.clock = clock;
     applier = new Applier(log, store, environment, clock);
@@ -179,6 +181,8 @@ public final class Replica {
         applier.lacksRoom(),
         consensus.recentPauseNanos(),
         nowNanos);
+    // A node that serves puts nothing off, or an overload would stop its receipts.
+    store.catchUpTo(now.serving() && !lag.hasLasted() ? 0 : consensus.committed().seqno());
     readIndexServer.answer(now, nowNanos);
     readIndexes.ask(now.leader(), nowNanos);
     outbox.forEach(Runnable::run);

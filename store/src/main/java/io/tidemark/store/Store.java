@@ -32,6 +32,9 @@ public final class Store {
   /** A snapshot tries again if a drain passed it by, which takes far longer than one try. */
   private static final int SNAPSHOT_TRIES = 8;
 
+  /** About a second of the drain's work, and far more than it leaves between its turns. */
+  private static final long BACKLOG_VERSIONS = 200_000;
+
   private final Engine engine;
   private final WindowLimits limits;
   private final Window window;
@@ -39,6 +42,7 @@ public final class Store {
   private volatile UndrainedBatches backlog;
   private volatile StoredDate storedDate;
   private volatile long windowBytes;
+  private volatile long catchUpSeqno;
   private long releasedSeqno;
   private final List<CommitQueue> followers = new CopyOnWriteArrayList<>();
 
@@ -57,6 +61,7 @@ public final class Store {
     this.backlog = new UndrainedBatches();
     this.storedDate = new StoredDate(engine);
     storedDate.tryToRead();
+    engine.deferWarmingWhile(this::isCatchingUp);
   }
 
   /** A queue of the batches that are committed from now on, for as long as the store is used. */
@@ -191,6 +196,19 @@ public final class Store {
   /** See {@link Engine#isWarmingUp}. */
   public boolean isWarmingUp() {
     return engine.isWarmingUp();
+  }
+
+  /**
+   * Whether applying a backlog comes before all else. What only a serving node needs waits
+   * meanwhile: the filling of the hot cache, and the receipts' tree (journal/back-at-full-size.md).
+   */
+  public boolean isCatchingUp() {
+    return catchUpSeqno - drained().seqno() > BACKLOG_VERSIONS;
+  }
+
+  /** Writer: names a committed position that the engine should hurry to, or zero for none. */
+  public void catchUpTo(long seqno) {
+    catchUpSeqno = seqno;
   }
 
   public Usage usage() {

@@ -100,7 +100,8 @@ public final class ReceiptKeeper {
     try (Snapshot state = store.committedSnapshot()) {
       ReplicaStatus status = replica.replicaStatus();
       Head head = status.head();
-      if (head == null) {
+      // Others hash a backlog too, and the tree then goes on from the stretches that they signed.
+      if (head == null || store.isCatchingUp()) {
         feeder.forget();
         provable = Provable.NOTHING;
         return false;

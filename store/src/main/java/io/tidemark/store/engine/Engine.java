@@ -4,6 +4,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.store.data.TxBatch;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -102,6 +103,9 @@ public interface Engine extends AutoCloseable {
    * Whether its caches are still being filled after a start, so that reads are slow. Never waits.
    */
   boolean isWarmingUp();
+
+  /** Fills its caches only while this is false. Any thread may ask it. */
+  default void deferWarmingWhile(BooleanSupplier isBusy) {}
 
   EngineStats stats();
 

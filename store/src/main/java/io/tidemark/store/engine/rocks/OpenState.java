@@ -104,6 +104,7 @@ final class OpenState implements AutoCloseable {
       Consumer<TxId> beforeFlush,
       LongSupplier freeBytes,
       BooleanSupplier mayUseNewestFormat,
+      BooleanSupplier defersWarming,
       Set<Shortcut> shortcuts) {
     database.checkNewFiles();
     StateHeader head = StateHeader.read(database.live());
@@ -132,7 +133,7 @@ final class OpenState implements AutoCloseable {
     large =
         new LargeValueCache(
             Tuning.largeValueCacheBytes(options.memoryBytes()), head.position().seqno());
-    survey = new KeySurvey(database.live(), hot);
+    survey = new KeySurvey(database.live(), hot, defersWarming);
     upkeep = new Upkeep(database, freeBytes, clock);
     scrubber = new Scrubber(database, record.files(), values, clock);
     scrubber.noteMissingFiles();

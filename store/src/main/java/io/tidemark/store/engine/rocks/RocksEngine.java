@@ -29,6 +29,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -45,6 +46,7 @@ public final class RocksEngine implements Engine {
   private Set<Shortcut> shortcuts;
   private volatile LongSupplier oldestPinned = () -> Long.MAX_VALUE;
   private volatile Consumer<TxId> beforeFlush = _ -> {};
+  private volatile BooleanSupplier defersWarming = () -> false;
   private volatile boolean mayUseNewestFormat;
   private final PinnedStates pinnedStates;
   private volatile OpenState state;
@@ -289,6 +291,11 @@ public final class RocksEngine implements Engine {
   }
 
   @Override
+  public void deferWarmingWhile(BooleanSupplier isBusy) {
+    defersWarming = isBusy;
+  }
+
+  @Override
   public TxId flushed() {
     return state.flusher().flushed();
   }
@@ -446,6 +453,7 @@ public final class RocksEngine implements Engine {
           announce,
           freeBytes,
           () -> mayUseNewestFormat,
+          () -> defersWarming.getAsBoolean(),
           shortcuts);
     } catch (RuntimeException e) {
       database.close();

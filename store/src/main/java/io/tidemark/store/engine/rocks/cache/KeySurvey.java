@@ -10,10 +10,12 @@ import io.tidemark.store.engine.rocks.db.EngineThreads;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import io.tidemark.store.engine.split.SplitKeys;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +31,7 @@ public final class KeySurvey implements AutoCloseable {
   /** Of the files. That is tens of thousands of rows. */
   private static final int SLICE_BYTES = 256 << 10;
 
+  private static final Duration DEFERRED_REST = Duration.ofMillis(50);
   private static final long LEAST_LOGGED_KEYS = 1_000_000;
 
   /**
@@ -48,6 +51,7 @@ public final class KeySurvey implements AutoCloseable {
   private final RecordReader stored;
   private final Column column;
   private final long mostKeys;
+  private final BooleanSupplier isDeferred;
   private final Runnable onStart;
   private final Taker taker;
   private final Runnable onEnd;
@@ -57,13 +61,17 @@ public final class KeySurvey implements AutoCloseable {
   private int slicesBeingRead;
   private long keysSeen;
 
-  /** Fills the hot cache with the small keys and their values. */
-  public KeySurvey(RecordReader stored, HotCache hot) {
+  /**
+   * Fills the hot cache with the small keys and their values. It rests between slices while it is
+   * deferred. A lower priority would not do, as the flush would wait for the locks that it holds.
+   */
+  public KeySurvey(RecordReader stored, HotCache hot, BooleanSupplier isDeferred) {
     this(
         stored,
         Family.SMALL,
         CACHE_THREADS,
         hot.filterCapacity(),
+        isDeferred,
         () -> hot.growFor(stored.estimatedKeys(Column.SMALL)),
         hot::noteStored,
         hot::endSurvey);
@@ -76,6 +84,7 @@ public final class KeySurvey implements AutoCloseable {
         family,
         1,
         Long.MAX_VALUE,
+        () -> false,
         () -> {},
         (found, _, count) -> {
           for (int i = 0; i < count; i++) {
@@ -90,11 +99,13 @@ public final class KeySurvey implements AutoCloseable {
       Family family,
       int threadCount,
       long mostKeys,
+      BooleanSupplier isDeferred,
       Runnable onStart,
       Taker taker,
       Runnable onEnd) {
     this.stored = stored;
     this.mostKeys = mostKeys;
+    this.isDeferred = isDeferred;
     this.onStart = onStart;
     this.taker = taker;
     this.onEnd = onEnd;
@@ -164,10 +175,12 @@ public final class KeySurvey implements AutoCloseable {
   private void run() {
     try {
       onStart.run();
-      while (step()) {
-        // The step has done the work.
-      }
-    } catch (EngineException _) {
+      do {
+        while (isDeferred.getAsBoolean()) {
+          Thread.sleep(DEFERRED_REST);
+        }
+      } while (step());
+    } catch (EngineException | InterruptedException _) {
       // The filter proves nothing absent, then. The database has noted any damage.
     } finally {
       runningThreads.decrementAndGet();

@@ -2,11 +2,14 @@ package io.tidemark.store.engine.rocks.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.store.Store;
 import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.Rig;
+import io.tidemark.store.engine.rocks.RocksEngine;
 import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.window.WindowLimits;
 import java.nio.file.Path;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -48,7 +51,7 @@ class KeySurveyTest {
     }
     try (var database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
         var hot = new HotCache(8 << 20, 1);
-        var survey = new KeySurvey(database.live(), hot)) {
+        var survey = new KeySurvey(database.live(), hot, () -> false)) {
       IntPredicate absent = i -> HotCache.ABSENT.equals(hot.get(key(i), KeyHash.of(key(i)), 1));
       int slices = 1;
       for (; survey.step(); slices++) {
@@ -77,7 +80,7 @@ class KeySurveyTest {
     }
     try (var database = new Database(folder.resolve("db"), Rig.SMALLEST.memoryBytes());
         var hot = new HotCache(64 << 10, 1L << 30, files);
-        var survey = new KeySurvey(database.live(), hot)) {
+        var survey = new KeySurvey(database.live(), hot, () -> false)) {
       survey.start();
       while (survey.isRunning()) {
         Thread.sleep(5);
@@ -90,6 +93,37 @@ class KeySurveyTest {
       assertThat(hot.get(key(KEYS), KeyHash.of(key(KEYS)), files)).isEqualTo(HotCache.ABSENT);
       assertThat(hot.sizeBytes()).isLessThan(200L * KEYS);
     }
+  }
+
+  @Test
+  void aStoreThatIsCatchingUpFillsNoCacheUntilItHasDoneSo(@TempDir Path folder)
+      throws InterruptedException {
+    try (var engine = RocksEngine.open(folder, Rig.SMALLEST)) {
+      var store = new Store(engine, WindowLimits.defaults());
+      store.catchUpTo(1_000_000);
+      engine.reopen();
+      while (!isASurveyResting()) {
+        assertThat(engine.isWarmingUp()).isTrue();
+        Thread.sleep(5);
+      }
+
+      store.apply(1, 1, 900_000, new byte[0]);
+      store.commit(store.head());
+      var _ = store.drain();
+
+      assertThat(store.isCatchingUp()).isFalse();
+      while (engine.isWarmingUp()) {
+        Thread.sleep(5);
+      }
+    }
+  }
+
+  private static boolean isASurveyResting() {
+    return Thread.getAllStackTraces().keySet().stream()
+        .anyMatch(
+            thread ->
+                thread.getName().startsWith("survey-")
+                    && thread.getState() == Thread.State.TIMED_WAITING);
   }
 
   private static byte[] key(int number) {
