@@ -331,6 +331,10 @@ final class Balancer implements AnswerTimes.Choice {
     }
     used = true;
     Link link = spreads ? leastBurdened(home) : home;
+    Link detour = isCatchingUp() ? roundBacklogAt(link) : null;
+    if (detour != null) {
+      return detour;
+    }
     if (!link.exchange().hasCredit()) {
       creditLackedAtNanos = alarm.now();
     }
@@ -341,6 +345,32 @@ final class Balancer implements AnswerTimes.Choice {
       return home.leadership().getLoad() < HIGH_LOAD ? null : overflow();
     }
     return link.exchange().isReady() ? link : null;
+  }
+
+  /**
+   * A node, near or far, on which this client's writes wait clearly less, if there is one. A lost
+   * leader's region has a machine fewer and the most to catch up on, so it needs the others' help.
+   * Looks cannot tell that, since what nodes report of their waits is then out of date.
+   */
+  private @Nullable Link roundBacklogAt(Link near) {
+    Link quickest = null;
+    long leastNanos = near.exchange().oldestWaitNanos(alarm.now()) - AnswerTimes.SURE_GAIN_NANOS;
+    for (Link link : nodes.links()) {
+      boolean mayTake =
+          best.contains(link)
+              ? hasRoom(link) && link.exchange().isReady()
+              : isFollower(link) && takesDetour(link);
+      // A node that has not heard of the election may have been lost with the leader.
+      if (mayTake && link.leadership().getTerm() >= nodes.term()) {
+        long nanos =
+            Math.max(link.exchange().oldestWaitNanos(alarm.now()), lateness.leastNanos())
+                + AnswerTimes.lagNanos(link)
+                + 2 * AnswerTimes.detourNanos(near, link);
+        quickest = nanos < leastNanos ? link : quickest;
+        leastNanos = Math.min(leastNanos, nanos);
+      }
+    }
+    return quickest;
   }
 
   /** A large bank's backlog would otherwise lie on one node, while its neighbour had finished. */
@@ -368,14 +398,15 @@ final class Balancer implements AnswerTimes.Choice {
   private @Nullable Link overflow() {
     spareWantedAtNanos = alarm.now();
     Link spare = times.spare();
-    return spare != null
-            && isFit(spare)
-            && !spare.isFull()
-            && hasRoom(spare)
-            && spare.exchange().hasRoomForDetour()
-            && spare.exchange().isReady()
-        ? spare
-        : null;
+    return spare != null && takesDetour(spare) ? spare : null;
+  }
+
+  private boolean takesDetour(Link link) {
+    return isFit(link)
+        && !link.isFull()
+        && hasRoom(link)
+        && link.exchange().hasRoomForDetour()
+        && link.exchange().isReady();
   }
 
   /** Whether a node would take a write but for its credit. */

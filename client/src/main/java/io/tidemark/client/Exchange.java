@@ -139,8 +139,13 @@ final class Exchange {
 
   /** What the last write took, or the next has taken by now if that is more. Else zero. */
   long longestWaitNanos(long nowNanos) {
-    long nextNanos = writesSentAtNanos.isEmpty() ? 0 : nowNanos - writesSentAtNanos.getFirst();
+    long nextNanos = oldestWaitNanos(nowNanos);
     return isFresh(nowNanos) && lastWaitNanos > 0 ? Math.max(lastWaitNanos, nextNanos) : 0;
+  }
+
+  /** For how long the node has kept the write that it should answer next. Zero if there is none. */
+  long oldestWaitNanos(long nowNanos) {
+    return writesSentAtNanos.isEmpty() ? 0 : nowNanos - writesSentAtNanos.getFirst();
   }
 
   private boolean isFresh(long nowNanos) {

@@ -191,6 +191,24 @@ class SlowNodesTest {
   }
 
   @Test
+  void theNextRegionHelpsToWorkOffTheBacklogOfAnElection() {
+    List.of(one, other).forEach(node -> holdTo(node, 1100));
+    far.forEach(node -> holdTo(node, 500));
+    leader.kill();
+    List.of(one, other, far.getFirst(), far.getLast()).forEach(node -> node.announce(2, one.name));
+    cluster.run(20);
+    for (int i = 0; i < 10; i++) {
+      clients.forEach(client -> client.writeAsync(ClientFixture.put()).isDone());
+    }
+
+    write(2000);
+    write(500);
+
+    assertThat(waitMillisAt(99)).isLessThan(60);
+    assertThat(farRequests()).as("the detours end with it").isZero();
+  }
+
+  @Test
   void aSmallDifferenceMovesClientsSlowly() {
     one.commitNanos = MILLISECONDS.toNanos(27);
 
