@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Channel;
 import io.tidemark.api.TidemarkException;
@@ -29,6 +30,8 @@ final class SteppedClock implements Environment {
   /** A ping that the client never sees. Its pong shows that all earlier messages have arrived. */
   static final long FENCE = -1;
 
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
   private record Timer(long atNanos, long number, Runnable task) {}
 
   private final Environment network;
@@ -54,8 +57,10 @@ final class SteppedClock implements Environment {
 
   /** Only the client's timers and the nodes' sessions may stand between now and the condition. */
   void passUntil(BooleanSupplier condition) {
+    long endNanos = nowNanos + PATIENCE.toNanos();
     for (settle(); !condition.getAsBoolean(); settle()) {
       Timer next = requireNonNull(timers.pollFirst(), "the client has nothing to wait for");
+      assertThat(next.atNanos()).as("the time of the next timer").isLessThan(endNanos);
       execute(
           () -> {
             nowNanos = Math.max(nowNanos, next.atNanos());
