@@ -159,9 +159,7 @@ public final class CommittedTail {
   public int advance(ReplicaStatus status, long nowNanos) {
     int woken = 0;
     try {
-      for (DecodedSpan span = next(status); span != null; span = next(status)) {
-        woken += run(add(span));
-      }
+      woken += decodeAndWake(status);
     } catch (TrimmedException _) {
       woken += run(rest()); // This node has installed a checkpoint.
     } catch (RuntimeException unreadable) {
@@ -171,6 +169,27 @@ public final class CommittedTail {
     if (nowNanos - heartbeatAtNanos >= 0) {
       heartbeatAtNanos = nowNanos + HEARTBEAT.toNanos();
       woken += run(beat());
+    }
+    return woken;
+  }
+
+  /** At the peak a round has several spans. A reader that woke for each would send as many pages. */
+  private int decodeAndWake(ReplicaStatus status) {
+    int woken = 0;
+    List<Runnable> wakings = new ArrayList<>();
+    long heldBytes = 0;
+    try {
+      for (DecodedSpan span = next(status); span != null; span = next(status)) {
+        wakings.addAll(add(span));
+        heldBytes += span.logBytes();
+        if (heldBytes >= SHARING_SPANS * DecodedSpan.BYTES) {
+          woken += run(wakings);
+          wakings.clear();
+          heldBytes = 0;
+        }
+      }
+    } finally {
+      woken += run(wakings);
     }
     return woken;
   }

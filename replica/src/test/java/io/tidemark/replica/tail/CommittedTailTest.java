@@ -136,6 +136,28 @@ class CommittedTailTest {
   }
 
   @Test
+  void aReaderIsWokenOnceTheRoundsSpansAreAllDecodedUnlessTheyAreMany() {
+    var roomy = new CommittedTail(log, store.followCommits(), Long.MAX_VALUE, 0);
+    log.value = new byte[DecodedSpan.BYTES];
+    FeedPosition position = START;
+    List<Integer> found = new ArrayList<>();
+    for (int spans : List.of(3, 2 * CommittedTail.SHARING_SPANS)) {
+      FeedPosition from = position;
+      var _ =
+          roomy
+              .await(from, WANTED, Set.of())
+              .thenRun(() -> found.add(requireNonNull(roomy.after(from, WANTED)).size()));
+      for (int i = 0; i < spans; i++) {
+        log.append(1, PAYMENTS, "north/south/" + log.entries.size());
+      }
+      position = FeedPosition.after(log.entries.getLast().lastId());
+      var _ = roomy.advance(status(position.id()), 0);
+    }
+
+    assertThat(found).containsExactly(3, CommittedTail.SHARING_SPANS);
+  }
+
+  @Test
   void aSlowReaderIsSentToTheLogWhileOthersGoOn() {
     var _ = tail.await(START, WANTED, Set.of());
     FeedPosition first = commit(PAYMENTS, "north/south/first");
@@ -366,12 +388,13 @@ class CommittedTailTest {
     boolean trimmed;
     int entriesInRead = Integer.MAX_VALUE;
     long damagedSeqno;
+    byte[] value = {1};
 
     void append(long term, Table table, String... keys) {
       var batch = new BatchWriter();
       batch.begin(term, entries.size() + 1, 0);
       for (String key : keys) {
-        batch.write(Space.of(table).key(Bytes.utf8(key)), new byte[] {1});
+        batch.write(Space.of(table).key(Bytes.utf8(key)), value);
       }
       batch.endTransaction();
       entries.add(

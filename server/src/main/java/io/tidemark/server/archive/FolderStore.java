@@ -18,6 +18,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.UUID;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /** Objects as files. Only the file system's own word that a path is not there counts as absence. */
 final class FolderStore implements ObjectStore {
   private static final int SYNC_BYTES = 1 << 20;
+  private static final int READ_BYTES = 256 << 10;
   private static final String DRAFT_PREFIX = ".";
 
   /** The names of chunks, heads, copies, pieces and the identity's records. */
@@ -71,7 +73,7 @@ final class FolderStore implements ObjectStore {
   public byte[] get(String name) throws IOException {
     requireLandmark();
     try {
-      return Files.readAllBytes(root.resolve(name));
+      return readAll(root.resolve(name));
     } catch (NoSuchFileException e) {
       requireAbsent(root.resolve(name));
       throw e;
@@ -183,6 +185,17 @@ final class FolderStore implements ObjectStore {
       throw new AbsentArchiveException(
           "the folder %s is not there; mount it. For an archive that is new or lost, run 'tidemark archive move'"
               .formatted(landmark));
+    }
+  }
+
+  /** It reads in steps, as each thread keeps native memory of the size of its largest read. */
+  private static byte[] readAll(Path file) throws IOException {
+    try (var in = FileChannel.open(file)) {
+      var content = ByteBuffer.allocate(Math.toIntExact(in.size()));
+      for (int read = 0; read >= 0 && content.position() < content.capacity(); ) {
+        read = in.read(content.limit(Math.min(content.capacity(), content.position() + READ_BYTES)));
+      }
+      return content.position() == content.capacity() ? content.array() : Arrays.copyOf(content.array(), content.position());
     }
   }
 
