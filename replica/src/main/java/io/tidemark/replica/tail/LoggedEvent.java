@@ -9,6 +9,7 @@ import io.tidemark.api.procedure.EventType;
 import io.tidemark.store.app.InBulk;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Event;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,6 @@ public final class LoggedEvent {
   /** A call in bulk also ends after a few milliseconds, which bounds the bytes that it makes. */
   private static final int MOST_AHEAD = 256;
 
-  private static final int TOUCHED_AT_ONCE = 32;
   private static final int ALWAYS_SHARED_BYTES = 1024;
   private static final int MOST_SHARED_GROWTH = 4;
 
@@ -31,9 +31,6 @@ public final class LoggedEvent {
   private final @Nullable AtomicReferenceArray<Event> shared;
   private final int place;
   private @Nullable Object madeAhead;
-
-  /** Zero until the row has been fetched. It keeps the compiler from dropping those reads. */
-  private int touched;
 
   /** {@code shared} has the message at {@code place}, once any reader has written it. */
   LoggedEvent(
@@ -52,9 +49,6 @@ public final class LoggedEvent {
   public Event message(List<LoggedEvent> upcoming) {
     Event known = shared == null ? null : shared.get(place);
     if (known == null) {
-      if (touched == 0) {
-        touchRowsOf(upcoming);
-      }
       known = render(fields(upcoming));
       long rowBytes = (long) row.key().length() + row.value().remaining();
       if (shared != null
@@ -64,14 +58,6 @@ public final class LoggedEvent {
     }
     madeAhead = null;
     return known;
-  }
-
-  /** One reader's rows lie far apart. Fetched together, their waits for memory overlap. */
-  private static void touchRowsOf(List<LoggedEvent> upcoming) {
-    for (int i = 0; i < Math.min(upcoming.size(), TOUCHED_AT_ONCE); i++) {
-      LoggedEvent event = upcoming.get(i);
-      event.touched = event.row.touch() | 1;
-    }
   }
 
   private Object fields(List<LoggedEvent> upcoming) {
@@ -102,13 +88,13 @@ public final class LoggedEvent {
                 + cursor
                 + (fields.length > 2 ? "\"," : "\""))
             .getBytes(US_ASCII);
+    byte[] json = Arrays.copyOf(start, start.length + fields.length - 1);
+    System.arraycopy(fields, 1, json, start.length, fields.length - 1);
     return Event.newBuilder()
         .setType(type.name())
         .setTxid(Wire.version(id))
         .setCursor(cursor)
-        .setJson(
-            UnsafeByteOperations.unsafeWrap(start)
-                .concat(UnsafeByteOperations.unsafeWrap(fields, 1, fields.length - 1)))
+        .setJson(UnsafeByteOperations.unsafeWrap(json))
         .build();
   }
 }

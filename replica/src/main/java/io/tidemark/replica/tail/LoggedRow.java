@@ -17,9 +17,6 @@ public final class LoggedRow {
               ? Long.compare(one.seqno(), other.seqno())
               : Integer.compare(one.number, other.number);
 
-  private static final int CACHE_LINE_BYTES = 64;
-  private static final int MOST_TOUCHED_BYTES = 512;
-
   private final LoggedTransaction transaction;
   private final long seqno;
   private final int number;
@@ -107,15 +104,6 @@ public final class LoggedRow {
   /** The value, which is shared and must not be changed. */
   public ByteBuffer value() {
     return ByteBuffer.wrap(valueArray, valueOffset, valueLength);
-  }
-
-  /** Reads a byte of each cache line of the value's start. The result means nothing. */
-  int touch() {
-    int sum = 0;
-    for (int at = Math.min(valueLength, MOST_TOUCHED_BYTES) - 1; at >= 0; at -= CACHE_LINE_BYTES) {
-      sum += valueArray[valueOffset + at];
-    }
-    return valueLength == 0 ? 0 : sum + valueArray[valueOffset];
   }
 
   public RowChange asChange() {
