@@ -173,7 +173,7 @@ public final class CommittedTail {
     return woken;
   }
 
-  /** At the peak a round has several spans. A reader that woke for each would send as many pages. */
+  /** At the peak a round has several spans, and waking a reader for each would cost a page. */
   private int decodeAndWake(ReplicaStatus status) {
     int woken = 0;
     List<Runnable> wakings = new ArrayList<>();

@@ -193,9 +193,12 @@ final class FolderStore implements ObjectStore {
     try (var in = FileChannel.open(file)) {
       var content = ByteBuffer.allocate(Math.toIntExact(in.size()));
       for (int read = 0; read >= 0 && content.position() < content.capacity(); ) {
-        read = in.read(content.limit(Math.min(content.capacity(), content.position() + READ_BYTES)));
+        read =
+            in.read(content.limit(Math.min(content.capacity(), content.position() + READ_BYTES)));
       }
-      return content.position() == content.capacity() ? content.array() : Arrays.copyOf(content.array(), content.position());
+      return content.position() == content.capacity()
+          ? content.array()
+          : Arrays.copyOf(content.array(), content.position());
     }
   }
 
