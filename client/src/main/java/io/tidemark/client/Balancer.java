@@ -65,6 +65,7 @@ final class Balancer implements AnswerTimes.Choice {
   private final Predicate<Link> inTouch = this::isInTouch;
   private final Predicate<Link> unshunned = this::isUnshunned;
   private final Predicate<Link> follower = this::isFollower;
+  private final Predicate<Link> settledLeader = this::isSettledLeader;
   private final Predicate<Link> inRegion = this::isInRegion;
 
   /** The nodes that are as good as each other but for their speed. */
@@ -282,7 +283,7 @@ final class Balancer implements AnswerTimes.Choice {
       spreadAtNanos = -BACKLOG_NANOS;
       used = true;
     }
-    feedSeats.follow(home);
+    feedSeats.follow(home, settledLeader);
     return quicker != null;
   }
 
@@ -552,6 +553,10 @@ final class Balancer implements AnswerTimes.Choice {
 
   private boolean isFollower(Link link) {
     return !link.name().equals(nodes.leader());
+  }
+
+  private boolean isSettledLeader(Link link) {
+    return !isFollower(link) && !isCatchingUp();
   }
 
   private boolean isInRegion(Link link) {

@@ -6,11 +6,12 @@ import static io.tidemark.client.AnswerTimes.lagNanos;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The nodes from which this client's feeds come. A feed is told to move to the home if its node has
- * proved slow, lags, or is farther away. It does not follow a move that only evens out the load.
- * Belongs to the loop.
+ * proved slow, lags, is farther away, or leads. It does not follow a move that only evens out the
+ * followers' load. Belongs to the loop.
  */
 final class FeedSeats {
   private static final long LAG_NANOS = AnswerTimes.SURE_GAIN_NANOS / 2;
@@ -33,21 +34,27 @@ final class FeedSeats {
     seats.add(new Seat(link, alarm.now() + stayNanos, givenUp));
   }
 
-  void follow(Link home) {
+  /** {@code isSpared} tells the node whose time every write depends on. */
+  void follow(Link home, Predicate<Link> isSpared) {
     for (int i = seats.size() - 1; i >= 0; i--) {
       Seat seat = seats.get(i);
       if (!seat.link().equals(home)
-          && isWorse(seat.link(), home)
+          && (isWorse(seat.link(), home)
+              || (isSpared.test(seat.link()) && isAsGood(home, seat.link())))
           && alarm.isDue(seat.stayUntilNanos())) {
         seats.remove(i).given().complete(null);
       }
     }
   }
 
-  private boolean isWorse(Link link, Link home) {
-    long lostNanos = lagNanos(link) - lagNanos(home) - detourNanos(link, home);
+  private boolean isAsGood(Link home, Link link) {
+    return !isWorse(home, link) && detourNanos(link, home) <= Balancer.NEAR_NANOS;
+  }
+
+  private boolean isWorse(Link one, Link other) {
+    long lostNanos = lagNanos(one) - lagNanos(other) - detourNanos(one, other);
     return lostNanos > LAG_NANOS
-        || (lostNanos >= 0 && detourNanos(home, link) > Balancer.NEAR_NANOS)
-        || (times.isAvoided(link) && !times.isAvoided(home) && lagNanos(home) <= lagNanos(link));
+        || (lostNanos >= 0 && detourNanos(other, one) > Balancer.NEAR_NANOS)
+        || (times.isAvoided(one) && !times.isAvoided(other) && lagNanos(other) <= lagNanos(one));
   }
 }

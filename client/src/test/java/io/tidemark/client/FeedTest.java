@@ -77,6 +77,35 @@ class FeedTest extends ClientFixture {
         .isEqualTo(Wire.version(handedOn));
   }
 
+  @Test
+  void aFeedLeavesANodeThatHasBecomeTheLeaderForAFollowerThatIsAsNear()
+      throws InterruptedException {
+    TxId handedOn = new TxId(1, 7);
+    var first = new CompletableFuture<FakeNode>();
+    var firstPages = new CompletableFuture<StreamObserver<FeedPage>>();
+    for (FakeNode node : List.of(n1, n2, n3)) {
+      node.feed =
+          pages -> {
+            ((ServerCallStreamObserver<FeedPage>) pages).setOnCancelHandler(() -> {});
+            var _ = first.complete(node);
+            pages.onNext(pageOf(first.join().equals(node) ? handedOn : LATER));
+            firstPages.complete(pages);
+          };
+    }
+    connect(allNodes().region("elsewhere"));
+
+    try (Feed feed = client.feed(START, List.of())) {
+      assertThat(feed.pollTransactions(Duration.ofMinutes(1))).hasSize(1);
+      List.of(n1, n2, n3).forEach(node -> node.announce(2, first.join().name));
+
+      while (feed.pollTransactions(Duration.ofMillis(20)).isEmpty()) {
+        clock.pass(Duration.ofMillis(100));
+        firstPages.join().onNext(FeedPage.newBuilder().setThrough(Wire.version(handedOn)).build());
+      }
+      assertThat(feed.position()).isEqualTo(LATER);
+    }
+  }
+
   private static FeedPage pageOf(TxId id) {
     return FeedPage.newBuilder()
         .addTransactions(FeedTransaction.newBuilder().setTxid(Wire.version(id)))
