@@ -1,8 +1,8 @@
 # An overload's fairness, and what non-voters take on
 
 **Decided:** a client may have 128 late writes on a full node. Non-voters need no rule of their own.
-**Still holds:** yes. That an overloaded cluster commits 95% of its capacity is not shown, and small banks' slowest writes are still slow.
-**Superseded by:** nothing.
+**Still holds:** yes.
+**Superseded by:** [what limits an overloaded cluster](overload.md), for the causes of its figures.
 
 ## Overload
 

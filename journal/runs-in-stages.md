@@ -1,7 +1,7 @@
 # What a follower spends on its banks, and the wait that it adds
 
 **Decided:** an executor scans a batch one stage at a time before it runs any of it. A dense stream has no beat while the node has cores to spare. The beat is fully stretched at 85% of the cores, and proposals within a region are packed at the quick level. Runs stay off the client port's thread.
-**Still holds:** yes. The aim was 5.5 µs for the executors and the port together, from 8.5 to 9.5. **It was missed.**
+**Still holds:** yes, but only a batch of 24 or more is scanned in stages. The aim was 5.5 µs for the executors and the port together, from 8.5 to 9.5. **It was missed.**
 **Superseded by:** nothing.
 
 ## The problem
@@ -69,6 +69,20 @@ A stretch that is whole at 85% could not be told from one at 95%, since that fol
 That run took 21.1 µs on the follower, of which the executors 3.9 and the port 4.7, with an excess of 8.9; 29 ms.
 
 Batches three times as long, and a second executor only after 6 ms, were among those four variants. Neither showed a gain. Nor did Netty's pooled allocator on one node.
+
+### The stages by themselves
+
+Each batch later drew by lot whether it was scanned in stages, on three overloaded nodes of a busy machine, and timed its runs. That compares like with like, which turns of seconds could not.
+Batches that lost their processor were left out. These are the medians over the spans of 5 s after the warm-up, in one run.
+
+| Writes in the batch | With stages, over without |
+| --- | --- |
+| 1, which has no stages | 1.00 |
+| 2 to 7 | About 1.08 |
+| 8 to 23 | About 1.03 |
+| 24 to 64 | **0.97** |
+
+So they gain a thirtieth of a run in the large batches of a node near its limit, which is about 0.1 µs of its 21, and lose in small ones. They now begin at 24 writes.
 
 ## What failed
 

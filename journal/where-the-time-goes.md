@@ -126,4 +126,4 @@ The runs took turns in this order, and none had a violation. Market close ran fo
 The medians are 0.76 times 0.4.0's, for both p50 and p99. But the ranges overlap, and the worst p99 is longer. **The aim of 0.6 times is missed.**
 
 **In the one overloaded pair this build committed less.** It began with its leader on a machine that lacked 3.2 cores, and handed over halfway, while 0.4.0's leader lacked 0.9. That may be all of it.
-But writes then waited 1 to 2 s for their runs on followers with two cores idle, whose collectors took 0.4 of a core. So what limits an overloaded cluster is not yet known, and it is the next thing to trace.
+But writes then waited 1 to 2 s for their runs on followers with two cores idle, whose collectors took 0.4 of a core. [They waited for the leader.](overload.md)

@@ -44,6 +44,9 @@ public final class Runner {
   /** It is also handed in early once it has taken twice as long as it was meant to. */
   private static final long LONGEST_NANOS = 2 * Proposer.SPACING_NANOS;
 
+  /** Scanning a smaller batch in stages costs more than it saves (journal/runs-in-stages.md). */
+  private static final int LEAST_SCANNED_AHEAD = 24;
+
   private static final int FIRST_BUFFER_BYTES = 4096;
   private static final int RECALLED = -1;
 
@@ -145,7 +148,7 @@ public final class Runner {
     reads = preparer.newReadTimer();
     run.offset = flat.size();
     try {
-      if (position == 0 && batch.size() > 1) {
+      if (position == 0 && batch.size() >= LEAST_SCANNED_AHEAD) {
         scanAhead();
       }
       execute(request(), run);
