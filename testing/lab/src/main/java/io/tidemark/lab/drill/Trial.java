@@ -88,10 +88,15 @@ final class Trial implements AutoCloseable {
         .put("accounts", settings.accounts())
         .put("rate", settings.rate())
         .put("drivers", load.placement().count());
-    timed("accounts_opened_in_s", () -> load.openAccounts(settings.progress()));
-    timed("books_read_in_s", load::markStart);
-    load.watch().listen(limits::record);
-    probes = new Probes(cluster, nodes, history, settings.seed());
+    try {
+      timed("accounts_opened_in_s", () -> load.openAccounts(settings.progress()));
+      timed("books_read_in_s", load::markStart);
+      load.watch().listen(limits::record);
+      probes = new Probes(cluster, nodes, history, settings.seed());
+    } catch (RuntimeException e) {
+      driver.close(); // Or the other drivers would wait for this one.
+      throw e;
+    }
     probes.start();
     drive = driver.start(warmShare, sampler.andThen(this::keepFirstPayment));
     delays = driver.delays();

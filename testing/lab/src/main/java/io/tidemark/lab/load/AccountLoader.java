@@ -36,6 +36,9 @@ final class AccountLoader {
   /** What the ledger's note will say once all loads that were begun are complete. */
   private static final Bytes BEGUN = Bytes.utf8("accounts-begun");
 
+  /** ISO 4217 reserves it for tests. A drill's probes leave accounts in it behind. */
+  private static final String TEST_CURRENCY = "XTS";
+
   private static final int BATCH_BYTES = 512 << 10;
   private static final int BYTES_BESIDE_DETAILS = 128;
   private static final int BATCHES_IN_FLIGHT = 32;
@@ -117,13 +120,17 @@ final class AccountLoader {
     Loaded begun = loaded(BEGUN);
     for (Row funded : admin.scan(Tables.FUNDED.name(), KeyRange.ALL, View.LINEARIZABLE)) {
       String code = Keys.currencyOf(funded.key());
-      if (!isOwn(funded, begun)
-          && Currency.availableCurrencies().anyMatch(real -> real.getCurrencyCode().equals(code))) {
+      if (!isOwn(funded, begun) && isMoney(code)) {
         throw refusal(
             "this cluster has accounts in %s that no load opened (%s), and a load would create money among them"
                 .formatted(code, funded.key().asUtf8()));
       }
     }
+  }
+
+  private static boolean isMoney(String code) {
+    return !code.equals(TEST_CURRENCY)
+        && Currency.availableCurrencies().anyMatch(real -> real.getCurrencyCode().equals(code));
   }
 
   /** Whether a bank's funding is just the opening balances of accounts that loads meant to open. */

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Json;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.lab.load.Load;
+import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.system.operate.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,7 +52,7 @@ class DirectedDrillIT {
   }
 
   @Test
-  void theFirstOfTwoDriversChecksTheBooksAndEventsOfBoth() throws IOException {
+  void theFirstOfTwoDriversChecksTheBooksOfBothAndALaterLoadReusesTheAccounts() throws IOException {
     try (LocalCluster cluster =
         LocalCluster.options().voters(3).small().archiveInFolder(null).start()) {
       String command =
@@ -65,6 +67,12 @@ class DirectedDrillIT {
 
         assertThat(Json.MAPPER.readTree(report).at("/load/committed").asLong())
             .isBetween(1L, ofBoth / 2);
+      }
+      var traffic = new Traffic();
+      traffic.accounts = 1000;
+      traffic.banks = 20;
+      try (Load later = Load.connect(cluster.file(), traffic, 2, 60)) {
+        assertThat(later.openAccounts(_ -> {})).isZero();
       }
     }
   }
