@@ -243,6 +243,42 @@ public final class ArchiveRestore {
     return TimeCut.find(log, terms, lastSeqno, lastMillis);
   }
 
+  /**
+   * The point before a hole that the replay is sure to meet, going by the objects' names. A writer
+   * that is lost in a round leaves one. A restore to a time may end before any, so none is sought.
+   */
+  Optional<Restoration.Point> beforeAHole() throws IOException {
+    long seqno = lastMillis == Long.MAX_VALUE ? newestCopySeqno() : lastSeqno;
+    while (seqno < lastSeqno) {
+      long termEnd = terms.firstSeqnoAfter(terms.termAt(seqno + 1)).orElse(lastSeqno + 1) - 1;
+      long reach = terms.isRestoreAt(seqno + 1) ? seqno + 1 : seqno;
+      for (Archive part : log.holdersOf(terms, seqno + 1)) {
+        reach = Math.max(reach, Math.min(termEnd, part.reachAfter(seqno, termEnd)));
+      }
+      if (reach == seqno) {
+        // With no start there is no ID to advise, and the replay says so at once.
+        return seqno == 0
+            ? Optional.empty()
+            : Optional.of(TimeCut.find(log, terms, seqno, lastMillis));
+      }
+      seqno = reach;
+    }
+    return Optional.empty();
+  }
+
+  private long newestCopySeqno() throws IOException {
+    long newest = 0;
+    for (long incarnation : archive.incarnations()) {
+      Archive part = archive.in(incarnation);
+      for (StateCopy.Listed copy : StateCopy.list(part)) {
+        if (mayStartAt(part, copy.position())) {
+          newest = Math.max(newest, copy.position().seqno());
+        }
+      }
+    }
+    return newest;
+  }
+
   /** The latest date through there, or 0 if the archive shows none. */
   public long latestMillis() throws IOException {
     for (Archive part : log.holdersOf(terms, lastSeqno)) {
@@ -343,7 +379,7 @@ public final class ArchiveRestore {
       Archive part = archive.in(incarnation);
       for (StateCopy.Listed listed : StateCopy.list(part).reversed()) {
         TxId at = listed.position();
-        if (at.seqno() > lastSeqno || !holds(terms, at) || log.isApart(part, terms, at.seqno())) {
+        if (!mayStartAt(part, at)) {
           continue;
         }
         try {
@@ -371,6 +407,12 @@ public final class ArchiveRestore {
       }
     }
     Trees.delete(scratch);
+  }
+
+  private boolean mayStartAt(Archive part, TxId copy) throws IOException {
+    return copy.seqno() <= lastSeqno
+        && holds(terms, copy)
+        && !log.isApart(part, terms, copy.seqno());
   }
 
   private void verify(Engine engine, Path copy, Map<String, IOException> lost) throws IOException {

@@ -326,9 +326,10 @@ public final class Restorer implements Restoration.Fate {
       throws IOException {
     if (to != null && to.matches("[0-9.]+")) {
       TxId id = TxId.parse(to);
-      return order.takesGivenUp
-          ? ArchiveRestore.toEvenIfGivenUp(source, id)
-          : ArchiveRestore.to(source, id);
+      return withoutAHole(
+          order.takesGivenUp
+              ? ArchiveRestore.toEvenIfGivenUp(source, id)
+              : ArchiveRestore.to(source, id));
     }
     long millis = to == null ? Long.MAX_VALUE : millisOf(to);
     ArchiveRestore restore =
@@ -340,7 +341,20 @@ public final class Restorer implements Restoration.Fate {
     } else {
       restore.requireLogPastTheTime();
     }
-    return restore;
+    return withoutAHole(restore);
+  }
+
+  /** A rehearsal is not refused, since the running cluster may fill the hole before it is met. */
+  private ArchiveRestore withoutAHole(ArchiveRestore restore) throws IOException {
+    Point before = order.takesOver ? restore.beforeAHole().orElse(null) : null;
+    if (before == null) {
+      return restore;
+    }
+    List<String> options = new ArrayList<>(List.of("--to " + before.id()));
+    options.addAll(RestoreGate.judge(before, evidence()).missingOptions(null, false));
+    throw new IOException(
+        "the archive lacks the log after %s, so it cannot be restored through %s. To lose what follows the hole, give %s"
+            .formatted(before.id(), restore.end(), String.join(" ", options)));
   }
 
   private static long millisOf(String time) {
