@@ -64,12 +64,20 @@ The collector's share followed that queue. The new leader began with 100,000 wri
 
 A node that has been full for a second now stays so. A cap on the queue was the other option, and was not built: credit never falls, and a bank's many sessions have been granted tens of megabytes before any cap is reached.
 Clients also took the overload's waits for the way to the new leader, and so no longer saw a queue. That estimate is now at most 250 ms, as at their start.
-Both have tests in simulated time. Neither has been timed on real nodes.
 
-## The small banks' slowest writes are probably the operator's
+The rig's follower was then overloaded on one core, and its leader frozen for 250 ms. Its queue went from 7,000 writes to 27,000 and stayed there for 8 s. With the rule it stayed between 6,000 and 14,000. That is one run of each.
+
+## The small banks' slowest writes are the operator's
 
 The benchmark sends every bank's nettings, 4% of its writes, through one operator's client in each region, and counts them for the bank. In the east that identity is among the largest senders, and has a backlog like theirs.
-So each small eastern bank's p99 is a large sender's wait. That fits release 0.4.0's run, where such banks had a median of about 100 ms and a p99 of 4 to 8 s, and western ones a p99 of 0.2 s. It was not confirmed by a run with `--nettings 0`.
+So each small eastern bank's p99 is a large sender's wait. That fits release 0.4.0's run, where such banks had a median of about 100 ms and a p99 of 4 to 8 s, and western ones a p99 of 0.2 s.
+
+| The rig's follower overloaded on one core; excess p50 and p99 in s, one run each | Its largest bank | Its middle small bank |
+| --- | --- | --- |
+| The reference mix | 4.3; 8.5 | 0.27; **5.9** |
+| Without nettings | 5.7; 8.8 | 0.38; **1.0** |
+
+So turns are fair among identities. A clearing house that sends everybody's nettings under one identity gets one bank's share of an overloaded node for them.
 
 ## What an overload costs a follower
 
@@ -81,7 +89,11 @@ These are shares of a follower's profile on seven machines, under an overload.
 | The proposer's queue and gates | About 1% |
 | Notes of slow writes | 0.6 to 0.8% |
 
-None is worth a change. On one core, with a heap of 2 GiB, the collector took 18%, and the old generation grew from 0.15 to 1.5 GB while the drain got half of what it needed.
+None is worth a change.
+
+**A node that is far shorter of cores than it believes does collapse.** That follower had one core, pools for eight and a heap of 2 GiB. Offered about 1.6 times its capacity, its banks got 0.4 to 0.6 of the first step's rate.
+A dozen threads shared the core, so the drain got half of what it needed and the window grew to 380 MB. A major collection took 10 s, the heap filled with garbage, and threads stalled for memory some 80 times.
+Fewer executors or a higher priority for the drain while the window fills might cure that. Neither was tried, since five cores do not show it.
 
 ## What stands in the way
 
