@@ -1,9 +1,15 @@
 package io.tidemark.lab.load;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
@@ -18,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Currency;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -189,13 +196,33 @@ final class AccountLoader {
     for (int number = batch.from(); number < batch.to(); number++) {
       accounts.put(new Account(batch.bank(), number), shared.texts().details(random));
     }
+    inPartsIfSlow(
+        List.copyOf(accounts.keySet()),
+        part -> open(Maps.toMap(part, account -> requireNonNull(accounts.get(account)))));
+    return accounts.size();
+  }
+
+  /** On a machine that is short of processor time, a whole batch can outrun a call's time limit. */
+  static <T> void inPartsIfSlow(List<T> batch, Consumer<List<T>> open) {
+    try {
+      open.accept(batch);
+    } catch (TidemarkException e) {
+      if (e.code() != ErrorCode.PROCEDURE_FAILED || batch.size() == 1) {
+        throw e;
+      }
+      Lists.partition(batch, Math.ceilDiv(batch.size(), 2))
+          .forEach(half -> inPartsIfSlow(half, open));
+    }
+  }
+
+  private void open(Map<Account, String> accounts) {
     Outcome outcome = admin.write(Application.of(shared.traffic()).open(accounts).toWrite());
     if (outcome.declined()) {
       throw new IllegalStateException(
           "cannot open the accounts from %s on: %s"
               .formatted(
-                  accounts.firstEntry().getKey().name(), outcome.declineReason().orElseThrow()));
+                  accounts.keySet().iterator().next().name(),
+                  outcome.declineReason().orElseThrow()));
     }
-    return accounts.size();
   }
 }
