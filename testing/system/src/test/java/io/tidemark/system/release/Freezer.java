@@ -171,12 +171,13 @@ final class Freezer {
   /** Packs the folder of a rehearsal that has run, with one row. Returns its cluster's ID. */
   private static String rehearse(Path folder, Path target)
       throws IOException, InterruptedException {
+    Path backup = folder.resolveSibling(BACKUP);
+    try (LocalCluster source = options(folder.resolveSibling("source")).start();
+        TidemarkClient admin = connect(source, ADMIN);
+        OutputStream out = Files.newOutputStream(backup)) {
+      admin.admin().backup(admin.write(Write.put("notes", GREETING, GREETING)).id(), out);
+    }
     try (LocalCluster cluster = options(folder).start()) {
-      Path backup = folder.resolve(BACKUP);
-      try (TidemarkClient admin = connect(cluster, ADMIN);
-          OutputStream out = Files.newOutputStream(backup)) {
-        admin.admin().backup(admin.write(Write.put("notes", GREETING, GREETING)).id(), out);
-      }
       cluster.powerOff(NODE);
       Path data = Path.of(cluster.file().node(NODE).data());
       for (Path trace :

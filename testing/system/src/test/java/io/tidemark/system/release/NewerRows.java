@@ -9,6 +9,7 @@ import io.tidemark.client.Write;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The part of the frozen state whose formats came with release 0.5.0. It touches no account of the
@@ -33,13 +34,11 @@ final class NewerRows {
   /** Returns the ID that wrote {@link #FIRST_VALUE}, which the caller flushes and then replaces. */
   static TxId write(TidemarkClient admin, TidemarkClient east) {
     call(admin, "open", Map.of("accounts", List.of(account("east/ops"), account("west/ops"))));
-    List<?> idle =
-        IntStream.range(0, POSITIONS_IN_ONE_ROW).mapToObj(i -> account("z" + i + "/a")).toList();
-    call(admin, "open", Map.of("accounts", idle));
     call(
         admin,
         "fund",
-        Map.of("account", "east/ops", "amount", 900, "currency", "EUR", "reference", FUNDING));
+        Map.of("account", "east/ops", "amount", 9_000, "currency", "EUR", "reference", FUNDING));
+    makeManyPositions(admin, east);
 
     String payment =
         """
@@ -49,13 +48,26 @@ final class NewerRows {
     east.write(Freezer.call("ledger.transfer", "{\"amount\": 300, " + payment + "}"));
     east.write(
         Freezer.call("ledger.hold", "{\"hold\": \"east/open\", \"amount\": 20, " + payment + "}"));
-    List<?> legs =
-        List.of(
-            Map.of("account", "east/ops", "amount", -4),
-            Map.of("account", "west/ops", "amount", 4));
+    List<?> legs = List.of(leg("east/ops", -4), leg("west/ops", 4));
     call(east, "net", Map.of("currency", "EUR", "legs", legs, "reference", REFERENCE));
     call(admin, "close", Map.of("cycle", CYCLE));
     return admin.write(Write.put("notes", REWRITTEN, FIRST_VALUE)).id();
+  }
+
+  private static void makeManyPositions(TidemarkClient admin, TidemarkClient east) {
+    List<String> payees =
+        IntStream.range(0, POSITIONS_IN_ONE_ROW).mapToObj(i -> "z" + i + "/a").toList();
+    call(admin, "open", Map.of("accounts", payees.stream().map(NewerRows::account).toList()));
+    List<?> legs =
+        Stream.concat(
+                Stream.of(leg("east/ops", -payees.size())),
+                payees.stream().map(payee -> leg(payee, 1)))
+            .toList();
+    call(east, "net", Map.of("currency", "EUR", "legs", legs));
+  }
+
+  private static Map<String, Object> leg(String account, int amount) {
+    return Map.of("account", account, "amount", amount);
   }
 
   private static Map<String, Object> account(String name) {
