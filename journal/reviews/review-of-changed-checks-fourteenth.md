@@ -30,4 +30,4 @@ It had written none of them, and ran none of their tests but the engine's. Two w
 ## The reviewer's own changes
 
 The load's opening of accounts halves a batch whose call fails, since the demo ended on three busy cores when one outran its time limit. A lasting failure still ends the run.
-`FrozenFormatsIT` only gained assertions, for the data of 0.5.0.
+`FrozenFormatsIT` asks the same of the earlier releases' data as before. The data of 0.5.0 has further assertions, and needs no move to a newer protocol.

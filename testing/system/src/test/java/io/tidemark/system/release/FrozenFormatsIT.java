@@ -68,6 +68,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("versions")
 class FrozenFormatsIT {
+  private static final String FIRST_WITH_NEWEST_PROTOCOL = "0.5.0";
+
   @Parameter Path frozen;
   @TempDir Path folder;
 
@@ -142,9 +144,11 @@ class FrozenFormatsIT {
           .singleElement()
           .returns(null, row -> row.restatedAt())
           .returns(1L, row -> Payment.decode(row.key(), row.value()).amount());
-      assertThat(cluster.process(NODE).log())
-          .content()
-          .contains("moves the cluster to protocol " + Membership.NEWEST_PROTOCOL);
+      if (!frozen.endsWith(FIRST_WITH_NEWEST_PROTOCOL)) {
+        assertThat(cluster.process(NODE).log())
+            .content()
+            .contains("moves the cluster to protocol " + Membership.NEWEST_PROTOCOL);
+      }
       assertThatThrownBy(() -> revoked.get("notes", GREETING, View.COMMITTED))
           .hasMessageContaining("revoked");
       assertThat(cluster.process(NODE).log()).content().doesNotContain("damaged");
