@@ -185,6 +185,8 @@ class ProceduresIT {
 
     assertThat(client.write(unlucky).result(Long.class)).isOne();
 
+    // The resend may be answered while the first process is still ending.
+    Await.until("a node to die", Duration.ofMinutes(1), () -> !dead().isEmpty());
     assertThat(dead()).hasSize(1);
     cluster.start(dead());
     cluster.nodes().awaitHealthy(cluster.file().names());
