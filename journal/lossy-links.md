@@ -65,3 +65,17 @@ The middle column is from a few minutes earlier than the others. One further bat
 Whole nodes have not run under real loss.
 
 **Seven nodes gain nothing from this,** unless one of the deciding region's two is down. A proposal's second copy still goes on any other stream, however full, and may gain from the same rule.
+
+## A link that is nearly full
+
+Second copies slow such a link, which is [an open bug](../docs/known-issues.md#open-bugs). They end only once a queue of 60 ms has built up, and a link with little room takes long to work that off.
+These are the median ms to a majority in `RelayTest.secondCopiesDoNotSlowALinkThatIsNearlyFull`, over seeds 1 to 10. The floor is 40, and the test wants under 50.
+
+| Second copies | Least | Mean | Most | Seeds that fail |
+| --- | --- | --- | --- | --- |
+| None | 42.2 | 42.3 | 42.5 | 0 |
+| End at a queue of 60 ms, as built | 42.2 | 52.5 | 66.2 | 5 |
+| End at 24 ms | 42.2 | 45.9 | 53.1 | 2 |
+
+The lower threshold was not kept. It does not cure the case. And on real links, two streams that stall together or a late acknowledgement may look like such a queue, which bars second copies for 2 s. That needs the runs on real TCP again.
+The simulator also sends every second copy, while a node drops one for which no stream has room. So the first step is to measure a narrow real link, where the bug may be smaller.

@@ -26,4 +26,8 @@ That was not built: the writes that a follower holds through an election look th
 **Tests.** `SchedulingTest.aProcedureThatHasNeverAnsweredIsNotStartedBesideAStarvedNodesRun` and `aCallLeavesAFrozenNodeAtOnceIfItsProcedureHasAnsweredAndOtherwiseAfterTwoSeconds` run on simulated time, and fail without the fix.
 `aLongCallOfAUsuallyQuickProcedureIsNotStartedBesideAStarvedNodesRun` is expected to fail.
 
+**On real nodes.** Three nodes shared three cores with 24 to 96 busy loops, and `hog` was called seven times with each client. The earlier one ended two or three nodes in three of those calls, and this one ended one node each time.
+With 48 loops the call was named only 0.4 to 0.9 s before its time limit, at which `hog` ends its node. On a machine that is slower still, it would die unnamed and be pardoned once.
+A halted process also took 10 s or more to end there, so `ProceduresIT.aLargeWriteThatOnlyMetACrashIsResent` once counted no dead node. It now waits for one.
+
 **Cost.** One look-up in a small set for each answer. A client's first calls of a procedure wait 2 s longer if their node is lost silently just then.
