@@ -1,6 +1,6 @@
 # A shorter check
 
-**Decided:** the linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first. Maven runs without the optimising compiler, and the tests on real nodes use it only for the cipher and the hottest code. Eight clusters still run at once on 32 cores.
+**Decided:** the linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first. Maven runs without the optimising compiler, and the tests on real nodes use it only for the cipher and the hottest code. Twelve clusters run at once on 32 cores.
 **Still holds:** yes. The aim was half the time, and it was missed, since processor time limits the check.
 **Superseded by:** nothing.
 
@@ -98,3 +98,14 @@ Sharing a cluster among a class's tests would save more than any of these, but m
 
 `SlownessIT` requires `status` to name each fault within 10 s, and no cause in between. On a busy machine the nodes rightly name their processors. In a check at a load of about 150 it named a starved node after 9.7 s,
 against 5.7 to 6.4 s in four runs on cores of its own. So it now runs while the start caches are trained, before the other parts begin. The tests on real nodes waited for that training anyway.
+
+## A third look found nothing large
+
+`brief.options` was tried on 57 of `store`'s test classes, old and new at the same moment, once: 226 to 214 processor seconds. The short classes gain and the long ones lose. That is under 1% of the check,
+and the tests of racing readers would less often run fully compiled code, so it was left out.
+
+The tests on real nodes were sampled for 150 s of a whole check, on a saturated machine. Of about 2,500 processor seconds, nodes took two thirds, commands a fifth and the tests' own processes 7%.
+In the nodes the two compilers took 22%, `core` 13%, the start's main thread 10% and `front` 9%. No other thread had 3%. So halving the check takes fewer starts of nodes and commands, which means rewriting tests.
+
+Twelve clusters stay. That check ran beside other work, at a load of 100 to 300, and 88 of its 89 classes on real nodes passed. The other had [a race of its own](steady-tests.md#four-more-from-one-check-at-a-load-of-200).
+The closest any came to its time limit was 318 s of 400, in `LogArchiveIT`, for a test that takes 100 s on cores of its own.
