@@ -117,6 +117,10 @@ It opens the accounts with 16 bytes of details each, so that 100 million make 30
 with an archive, every bank's events and an auditor. It plays `restarted_follower`, `replaced_replica`, `silent_leader`, `silent_region`, `starved_follower` and `starved_leader`, or those in `--faults`.
 The replaced replica starts on an empty disk, and must give the statement and the receipt of a payment from before it joined. Any node that dies unasked fails the drill.
 
+On seven machines the reference messages filled 13 GB of free disk in six minutes, at 370 B a write. With `--traffic message-bytes=16,long-messages=0` a write takes about 215 B, and its history.
+One driver puts every bank in its own region, whose two followers then run all the writes. With `--drivers`, the others play their banks until the first stops, and hand it their tallies. They do not know when a fault begins, so they keep their delays by half seconds, and each counts in the span in which it ends.
+A second drill on one cluster was refused at first, because the probes' accounts in the test currency XTS were taken for real money.
+
 A running cluster needs an archive. The drill prints each fault for you to cause in a line with `NOW:`, and waits until the node falls silent. It cannot see starvation, so cause that at once.
 
 `healthy` has the delays before any fault, and `new_replica` the seconds until that node served and proved. `recovery_s` counts from the gap in commits if the leader was lost, and otherwise from the fault's end.

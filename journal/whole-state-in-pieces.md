@@ -51,6 +51,18 @@ The old and the new node gave the same digest for 4 million of those rows. All 3
 
 A node also hashes the next part while its answer is on its way. Each of about 330 parts had waited for a round trip to the farthest node and for the slowest, which is over 20 s on the reference links. That gain is reckoned, and was not measured.
 
+Releases 0.4.0 and 0.5.0 were then timed in turn, each on one node with its own import of 10 million accounts, on four cores that other work shared. The times include the command's start.
+
+| Seconds | 0.4.0 | 0.5.0 |
+| --- | --- | --- |
+| `compare` | 6.0, 6.1, 6.2 | 5.9, 6.4, 6.3 |
+| The node's processor time | 15.3, 15.4, 15.5 | 15.8, 16.2, 15.3 |
+| `compare --rows` | 16.5, 18.3, 14.9 | 14.0, 12.1, 9.7 |
+| The node's processor time | 44, 45, 43 | 28, 27, 25 |
+
+**The aim was half of the time, and it is missed.** Without `--rows` nothing has changed on one machine, and 300 million keys would take about a minute. This import has only nine files, so the old estimate's fault does not show.
+The profile is flat outside RocksDB's iterator. To halve it, the scanners would have to read and merge the tables in Java, as [compaction does](own-merges.md).
+
 ## What limits it now
 
 - RocksDB's iterator is two fifths of a scan, and the calls into it a fifth. Scattered payments still take a system call each.
