@@ -26,11 +26,9 @@ final class RecordIndexing implements AutoCloseable {
   private static final int READ_BYTES = 1 << 20;
 
   private final RecordIndexes indexes;
-  private final Store store;
   private final DutyLoop loop;
 
   RecordIndexing(Storage storage, Store store, Catalogs catalogs, Consumer<Throwable> onFailure) {
-    this.store = store;
     indexes =
         new RecordIndexes(
             storage.folder().path().resolve(RecordIndexes.FOLDER_NAME),
@@ -67,7 +65,7 @@ final class RecordIndexing implements AutoCloseable {
 
   private long step() {
     try {
-      if (indexes.step(!store.isCatchingUp())) {
+      if (indexes.step()) {
         return 0;
       }
     } catch (TidemarkException | EngineException e) {

@@ -104,11 +104,6 @@ public final class RecordIndexes implements AutoCloseable {
 
   /** Does a slice of work, and says whether an index has more to rebuild at once. */
   public boolean step() {
-    return step(true);
-  }
-
-  /** The same, but what an index has missed may be left for later. */
-  public boolean step(boolean mayRebuild) {
     if (commits.isStale()) {
       List.copyOf(indexes.keySet()).forEach(this::closeIndex);
       commits.clear();
@@ -127,7 +122,7 @@ public final class RecordIndexes implements AutoCloseable {
     boolean isRebuilding = false;
     for (ApplicationIndex index : List.copyOf(indexes.values())) {
       try {
-        isRebuilding |= advance(index, batches, mayRebuild ? due : 0);
+        isRebuilding |= advance(index, batches, due);
       } catch (IOException
           | RuntimeException
           | LinkageError
