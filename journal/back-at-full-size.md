@@ -102,7 +102,7 @@ Other work shared those cores, and the machine's load moved between 70 and 160. 
 | Both, and the index's rebuild | 67, 71 | 1; 0; 6 | 23.3, 17.9 | 50, 41 |
 
 The tree's own 4 s are saved, but do not show in the total, since the survey and the index varied by as much. The survey's 14 s or more move to after the backlog.
-We had guessed that the index should wait too. That frees the most, but the replica's statements then come no sooner, and mostly later. Its threads already yield, and hold no lock that the flush needs. So it does not wait.
+We had guessed that the index should wait too. That frees the most, but the replica's statements then come no sooner, and mostly later. Its threads already yield, and hold no lock that the flush needs. So it does not wait. The commit "Put the index's rebuild off while a node catches up" has that design.
 
 Of the flush's 2.5 µs here, a quarter is the caches, a fifth the history and a sixth the tables. The drain takes 2.1 µs and the core 1.4. So free cores would apply about 400,000 a second on this machine, and these runs reached 160,000 to 265,000.
 
