@@ -38,3 +38,34 @@ Only the last was built.
 **Two writers.** Of two nodes that wrote the same chunks, one used to be overtaken sooner or later. A writer that always has its next round under way never is. So it leaves off when it sees another writer's head, unless it is the first in turn. That is also how the work leaves a node that has become the leader.
 
 **Memory.** An upload now holds only its encrypted bytes, and a read only its two stored copies. Two full rounds hold 480 MiB of a 3 GiB heap, and only while the writer is behind. Under 1.5 GiB of heap, rounds do not grow.
+
+## The gain
+
+A program ran the real cycle over a made-up log of 240 bytes a transaction that grew by 200,000 a second, for 30 to 40 s. It stored into SeaweedFS through a relay that delayed each connection and capped its speed.
+All three shared three cores of a crowded machine, and the objects were unsigned. The relay has no slow start, loss or slow requests. Nothing ran on Amazon S3.
+
+| Round trip; a connection's speed | Before: archived a second | After | After: the worst lag, once 40% of the run had passed |
+| --- | --- | --- | --- |
+| 20 ms; 80 MB/s, two pairs | 110,000 and 96,000 | All | 2.1 s, and 8.6 s while it caught up |
+| 20 ms; 12 MB/s, which is like the seven machines, one run each | 33,000 | All | 10.1 s while it caught up, and then 5 |
+| 100 ms; 40 MB/s, one run each | 40,000 | All, with nothing to spare | **12 s,** which is over the `delay` |
+
+In the first row the writer took 3.6 and 4.1 µs a transaction before, and 2.5 and 2.6 after. Its garbage fell from 4.9 to 3.0 KB. The rounds and the two changes below were not timed apart, but a profile before those two gave their shares:
+
+| Change | Share of the writer's time before |
+| --- | --- |
+| One MD5 digest serves a chunk and its twin | 14% for the two |
+| A download goes into an array of its length. The SDK's own way lets a buffer grow | 13%, with the socket's reads |
+
+In one run with two nodes whose turns were swapped, the writing passed to the other within 9 s, and the lag did not grow.
+
+Into a folder in memory, writing and reading back take 1.4 µs. A fifth of that expands the log's entries only to check them, and most of the rest is encryption and copying.
+A folder's objects are now read 256 KiB at a time, because Java keeps a native buffer of each thread's largest read.
+
+## What stands in the way
+
+- **At 100 ms a step took up to 4.9 s,** against about 1.7 by its requests alone: seven for looks, listings and the head, and three for an upload. The rest was not traced; one thread cuts and encrypts a round, on cores that were crowded. Twenty chunks must take under 3.4 s for this rate.
+- **The bucket must be wide.** At 200,000 a second it takes 100 MB/s, and gives as much to each of the two or three nodes that read.
+- **A lost writer leaves more holes** than it did. The next one fills them. If no node is left, [a take-over says so first](bugs/take-over-meets-a-hole-last.md).
+
+**A wrong guess.** The first runs had one step of 15 s, which I put down to cold code. SeaweedFS takes that long over its first large object.
