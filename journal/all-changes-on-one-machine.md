@@ -25,7 +25,7 @@ and a fifth under `steady`, with no method above 7%. The rest was spent for each
 
 ## After, at `9653f830`
 
-[Performance](../docs/performance.md#on-one-machine) has the commands. The warm-up was longer than above, so compare only within a table.
+The `docs/performance.md` of release 0.4.0 has the commands. The warm-up was longer than above, so compare only within a table.
 
 | Scenario | Excess p50; p99 in ms, or the rate | Leader | Busiest follower |
 | --- | --- | --- | --- |

@@ -89,7 +89,7 @@ The nodes pay at most 2 to 3 µs, and no write waits longer. The client library 
 
 ## The fixes of 0.4.0
 
-[Performance](../docs/performance.md#what-this-releases-fixes-cost) has the method. Each commit ran in turn with 7e9014ae, and no run had a violation.
+The `docs/performance.md` of release 0.4.0 has the method. Each commit ran in turn with 7e9014ae, and no run had a violation.
 
 | Commit | Excess p99 of each run, ms | 0.3.0 in turn | Leader's µs | 0.3.0 in turn |
 | --- | --- | --- | --- | --- |
