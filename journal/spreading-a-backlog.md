@@ -23,6 +23,17 @@ Near nodes are compared in the same way. The first version left them out, and se
 
 In the client's model, two near nodes have a tenth more capacity than their load, and half a second's backlog. Their clients' median wait was 403 ms after 1 s and still 351 after 1.5, without the rule. With it, the backlog was gone by then.
 
+| A frozen leader: `recovery_s` | Before | After |
+| --- | --- | --- |
+| Seven machines, 90,000 a second, a million accounts | 3.7, 5.5, 7.6 | **1.15, 1.67, 2.3** |
+| Seven nodes on one machine, 60,000 a second, in turn | 1.81, 1.43 | 1.84, 1.23 |
+
+The runs on seven machines were not in turn, and their hosts change by the minute. The later ones also have [the core threads' priority](overload.md#what-did-not-help-the-leader), which two of the earlier had been given by hand.
+**The worst still misses 2 s.** Nodes that share one machine have no idle region to turn to, and gained nothing. A lost region was not timed again.
+
+In three of four earlier runs, commits also fell to a tenth for over half a second, about 1.7 s after the freeze. I suspected the dropping of the dead link, and then a stall for memory.
+It did not come again in the three later runs, which had no such stall, and its cause is not known.
+
 ## Drifting back
 
 At a steady 40,000 a second on one machine, the busiest follower took 1.0 to 1.19 times release 0.4.0's processor time, and the mean one 0.97 times. Another run had 20,900 and 11,600 writes a second on the two eastern followers.
@@ -35,5 +46,12 @@ A client leaves a node that stalls, as each does while it warms up, and nothing 
 | **Each client ranks the nodes by a lot of its own, and returns to its first** | Chosen. It also fills a node that has restarted, or no longer leads |
 
 It returns in one look of four, if both nodes are prompt and the other is no slower.
+In two runs at 40,000 a second the busiest follower then took 43 and 47 µs, against 43, 51 and 57 earlier that hour. The eastern followers had 11,700 and 10,900 writes a second in one, and still 13,300 and 9,100 in the other.
 
 A test of the client had passed only because its home was the first node to answer after a stall of all. The second lost its clients for good. A home that is late within 200 ms of such a stall is now returned to.
+
+## Open
+
+Three runs of `drill grey --full --cores 3 --rate 12000` on this code gave an excess p99 of 266, 1,293 and 5,370 ms for a starved follower, where earlier code had 50 and 141. A starved leader gave 399, 587 and 1,334, against an aim of 200.
+The follower's fault came first, after a short warm-up, and the host withheld 4% in the worst run. No run in turn has yet told cold code from a fault of these rules.
+By reasoning, no client drifts back to a starved node, since that lags even without clients. If one does, the cure is to keep away for as long as the departure is remembered.
