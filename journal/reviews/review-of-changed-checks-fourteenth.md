@@ -31,3 +31,4 @@ It had written none of them, and ran none of their tests but the engine's. Two w
 
 The load's opening of accounts halves a batch whose call fails, since the demo ended on three busy cores when one outran its time limit. A lasting failure still ends the run.
 `FrozenFormatsIT` asks the same of the earlier releases' data as before. The data of 0.5.0 has further assertions, and needs no move to a newer protocol.
+It now runs `advance-time` before it pays, as the manual says for a state that is over a week old. Without that it would have begun to fail a week after a freezing, which a run with the clock 400 days ahead showed.

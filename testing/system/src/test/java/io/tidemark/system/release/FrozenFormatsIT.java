@@ -120,6 +120,8 @@ class FrozenFormatsIT {
           .filteredOn(change -> change.key().equals(GREETING))
           .isEqualTo(history.reversed());
 
+      // A state that is over a week old takes no payment without this.
+      new Shell(folder).ok("tidemark advance-time --dir .");
       Outcome again = north.write(Freezer.payment());
       assertThat(again.duplicate()).isTrue();
       assertThat(again.id()).hasToString(facts.payment());
