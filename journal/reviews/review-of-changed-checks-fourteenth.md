@@ -1,6 +1,6 @@
 # Fourteenth review of the changed checks
 
-An independent reviewer (a model) read 040f22e6 and 20dc41d3's bounds, which the last review had not seen, and every change to an existing test, drill, benchmark check or harness from 129ce416 to 863c0cd4.
+An independent reviewer (a model) read 040f22e6 and 20dc41d3's bounds, which the last review had not seen, and every change to an existing test, drill, benchmark check or harness from 129ce416 to f5310e0e.
 It had written none of them, and ran none of their tests but the engine's. Two were weaker, and both have been restored.
 
 ## Weaker
@@ -20,6 +20,8 @@ It had written none of them, and ran none of their tests but the engine's. Two w
 | `SlownessIT` runs alone, before the other parts, and waits for the first waits | Its faults and assertions are the same. On a loaded machine the nodes rightly name their processors, so its "no cause" was wrong there. Nothing now shows which causes a loaded machine is given |
 | `LogArchiveIT` waits for health before it takes the archive away | After a power cut the nodes are meant to wait for the archive, so the test raced with the rule that it checks further on |
 | `PeerLoopTest`'s duty takes only the tasks that it began with | A task that is posted during a turn now needs its own wake-up, which is stricter |
+| `ProceduresIT` waits for a node to die before it counts the dead | The resend can be answered while the first process is still ending. Exactly one must still have died |
+| A load takes accounts in XTS for no real money | That code is reserved for tests, and a drill's own probes use it |
 | `PaceTest` gives the pace its start | The bounds are the same |
 | `MosaicTest` loses two marks of known issues | Both cases keep their assertions, and one gains another. The new case with random damage passes on any refusal, as `anyDamageGivesTheTrueStateOrNone` does |
 | `CheckpointFilesTest`, `FlushTest`, `RetentionTest`, `MetamorphicTest` and `MosaicTest` also run in an embedded store's format | This restores what the last review found weaker. `MetamorphicTest` and `MosaicTest` run only some of their cases so |
