@@ -156,3 +156,10 @@ With nodes that sleep for 3 s, all 73 pass. Longer limits in the client were no 
 | `LogArchiveIT` | By reading, it took the archive away as soon as the restarted nodes answered. They had not yet read it, and rightly elected nobody | It waits until they take writes |
 | `PeerLoopTest`, found by reading | A task that the test posted during a turn ran in that turn, on the thread that had just given the duty away. It failed once in 300 runs on one core | A turn takes only the tasks that it began with |
 | `PaceTest`, found by reading | The test and the code each read the real clock, and had to agree within 500 ms | The time is an argument |
+
+## Two at a load of 250
+
+`failover` found no node that answered, in `FailoverIT`. It asked twice, for a second each time, and by reading a starved command had not finished its first handshake by then. It now asks up to 15 times while none answers. No test provokes that.
+
+The drill `failover` got no answer to 82 look-ups within 30 s, and could not compare one replica. Those that its report names went to a node that had been restarted and then given the lead. That was not traced.
+The guess is that its readers, which have a lower priority, got no core.

@@ -85,9 +85,12 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
     List<Member> moving = new ArrayList<>();
     Set<String> running = new TreeSet<>();
     try (var nodes = admin.connect(cluster)) {
-      // A command's first handshakes can outlast a question's deadline, so it asks twice.
+      // A command's first handshakes can outlast a question's deadline, so it asks again.
       Map<String, NodeStatus> answers = new TreeMap<>(nodes.statuses(cluster.names()));
-      answers.putAll(nodes.statuses(cluster.names()));
+      int rounds = 1;
+      do {
+        answers.putAll(nodes.statuses(cluster.names()));
+      } while (answers.isEmpty() && ++rounds < 15);
       running.addAll(answers.keySet());
       for (Member member : members) {
         int filed = configs.generationOf(member.name());
