@@ -40,7 +40,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
     <argLine>-Djqwik.reporting.onlyFailures=true -Djqwik.database=target/jqwik-database --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-    <clusters>0.375C</clusters>
+    <clusters>0.25C</clusters>
     <!-- bin/check lints in another folder, while the tests run on what is in this one. -->
     <buildFolder>target</buildFolder>
     <!-- Declines are stackless exceptions, made to be shared as constants. -->

@@ -107,5 +107,7 @@ and the tests of racing readers would less often run fully compiled code, so it 
 The tests on real nodes were sampled for 150 s of a whole check, on a saturated machine. Of about 2,500 processor seconds, nodes took two thirds, commands a fifth and the tests' own processes 7%.
 In the nodes the two compilers took 22%, `core` 13%, the start's main thread 10% and `front` 9%. No other thread had 3%. So halving the check takes fewer starts of nodes and commands, which means rewriting tests.
 
-Twelve clusters stay. That check ran beside other work, at a load of 100 to 300, and 88 of its 89 classes on real nodes passed. The other had [a race of its own](steady-tests.md#four-more-from-one-check-at-a-load-of-200).
+That check ran twelve clusters at once, beside other work, at a load of 100 to 300, and 88 of its 89 classes on real nodes passed. The other had [a race of its own](steady-tests.md#four-more-from-one-check-at-a-load-of-200).
 The closest any came to its time limit was 318 s of 400, in `LogArchiveIT`, for a test that takes 100 s on cores of its own.
+
+In the next such check that test ran out of its time. Twelve clusters had saved about 150 s, but a check that fails by chance costs far more, so it runs eight again.

@@ -163,3 +163,10 @@ With nodes that sleep for 3 s, all 73 pass. Longer limits in the client were no 
 
 The drill `failover` got no answer to 82 look-ups within 30 s, and could not compare one replica. Those that its report names went to a node that had been restarted and then given the lead. That was not traced.
 The guess is that its readers, which have a lower priority, got no core.
+
+## A dose that was left to chance
+
+`SlownessIT` failed in one of its first two runs as the check's first part. It left a follower a third of what that had used in one second, which at 200 writes a second is a few hundredths of a core.
+The node then answered neither the leader nor `status` for 10 s, and `status` rightly said that the leader could not reach it. Only a node's own answer can name its processor.
+
+The test now freezes the node for 100 ms of every 150, which is the same in every run. Its limit of 10 s and its assertions are unchanged. The budget of `fault starve` is still tested by the drills and the demo.

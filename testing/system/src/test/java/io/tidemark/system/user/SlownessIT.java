@@ -129,7 +129,6 @@ class SlownessIT {
     cluster.network().heal();
     for (String node : cluster.file().names()) {
       disk(node).mend();
-      cluster.process(node).endStarvation();
     }
   }
 
@@ -146,8 +145,10 @@ class SlownessIT {
       disk(sick).slow(Duration.ofMillis(150));
       expect("disk " + sick);
 
-      cluster.process(sick).starve();
-      expect("processor " + sick);
+      try (var _ = new Traffic(1, () -> CompletableFuture.runAsync(() -> withholdCores(sick)))) {
+        awaitSoleCause("processor " + sick);
+      }
+      awaitCauses("no cause", PATIENCE, List::isEmpty);
 
       List<String> others = cluster.network().others(List.of(sick));
       Conditions far = Conditions.ofRoundTrip(Duration.ofMillis(400), Duration.ZERO);
@@ -274,12 +275,28 @@ class SlownessIT {
     assertThat(story.exit).isEqualTo(exit);
   }
 
-  /** The cause must show in time, and come to stand alone. It must go once the fault is mended. */
+  /** The cause must also go once the fault is mended. */
   private void expect(String cause) throws IOException {
-    awaitCause(cause);
-    awaitCauses("only " + cause, PATIENCE, List.of(cause)::equals);
+    awaitSoleCause(cause);
     mend();
     awaitCauses("no cause", PATIENCE, List::isEmpty);
+  }
+
+  /** The cause must show in time, and come to stand alone. */
+  private static void awaitSoleCause(String cause) {
+    awaitCause(cause);
+    awaitCauses("only " + cause, PATIENCE, List.of(cause)::equals);
+  }
+
+  /**
+   * One turn of a host that runs a node for a third of the time. A third of what a nearly idle node
+   * uses, as {@code fault starve} leaves it, can be too little to answer {@code status} at all.
+   */
+  private static void withholdCores(String node) {
+    cluster.process(node).pause();
+    Await.sleep(Duration.ofMillis(100));
+    cluster.process(node).resume();
+    Await.sleep(Duration.ofMillis(50));
   }
 
   private static void awaitCause(String cause) {
