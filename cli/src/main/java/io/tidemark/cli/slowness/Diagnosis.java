@@ -36,6 +36,9 @@ public final class Diagnosis {
   /** Fewer lost races or refusals a second than this delay nobody. */
   private static final double MANY_PER_SECOND = 20;
 
+  /** So many transactions that wait their turn at a key make it hot, though they lose no races. */
+  private static final double MANY_IN_TURN = 5;
+
   /** A mean wait at a gate that is worth naming. */
   private static final double HELD_MILLIS = 30;
 
@@ -83,8 +86,16 @@ public final class Diagnosis {
     return List.copyOf(diagnosis.causes);
   }
 
-  /** Whether so many races are lost that it is worth asking on which key. */
+  /** Whether so many writes fight that it is worth asking over which key. */
   public static boolean isContended(Collection<Vitals> nodes) {
+    return losesManyRaces(nodes) || waitingTheirTurn(nodes) >= MANY_IN_TURN;
+  }
+
+  private static double waitingTheirTurn(Collection<Vitals> nodes) {
+    return nodes.stream().mapToDouble(node -> held(node, List.of(Gate.CONFLICTS))).sum();
+  }
+
+  private static boolean losesManyRaces(Collection<Vitals> nodes) {
     double lost = nodes.stream().mapToDouble(Vitals::getLostRacesPerS).sum();
     double commits = nodes.stream().mapToDouble(Vitals::getCommitsPerS).sum();
     double held = nodes.stream().mapToDouble(node -> held(node, GATES_OF_RACES)).sum();
@@ -194,11 +205,11 @@ public final class Diagnosis {
                   hottest.table(),
                   String.join(", ", hottest.procedures()));
     }
-    causes.add(
-        new Cause(
-            Kind.HOT_KEY,
-            subjects,
-            "a hot key: %,d races are lost a second%s".formatted(lost, where)));
+    String sign =
+        losesManyRaces(vitals.values())
+            ? "%,d races are lost a second".formatted(lost)
+            : "%,.0f transactions wait their turn".formatted(waitingTheirTurn(vitals.values()));
+    causes.add(new Cause(Kind.HOT_KEY, subjects, "a hot key: " + sign + where));
     vitals.forEach(
         (node, own) -> {
           if (held(own, GATES_OF_RACES) > 0) {

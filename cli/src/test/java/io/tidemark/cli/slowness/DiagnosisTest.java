@@ -109,6 +109,15 @@ class DiagnosisTest {
   }
 
   @Test
+  void aHotKeyIsNamedWhenItsTransactionsTakeTurnsAndLoseNoRaces() {
+    hold("e1", "conflicts", 2);
+    assertThat(causes()).isEmpty();
+
+    hold("w1", "conflicts", 13);
+    assertThat(causes()).containsExactly("hot_key t k");
+  }
+
+  @Test
   void aFloodIsOneSendersQueueAndAFullNodeIsEverybodys() {
     flood("w1");
     flood("w2");
