@@ -170,3 +170,32 @@ The guess is that its readers, which have a lower priority, got no core.
 The node then answered neither the leader nor `status` for 10 s, and `status` rightly said that the leader could not reach it. Only a node's own answer can name its processor.
 
 The test now freezes the node for 100 ms of every 150, which is the same in every run. Its limit of 10 s and its assertions are unchanged. The budget of `fault starve` is still tested by the drills and the demo.
+The drill `failover` got no answer to 82 resent writes within 30 s, and so did not compare that replica. All went to east-1, which had been restarted. No answer was wrong.
+The cause is not proved, as there is no dump of its threads and the run was not repeated. The record shows this:
+
+- The settlement sends all open requests at once, on one connection for each node, and gives each call 1.5 s. So east-1 got 18 waves of 82 calls, or 47 a second. All 1,476 ran into that deadline.
+- It was cold. It had answered no probe until 7 s before, and just before the first wave a status took it 89 ms in the median. The others took 24 and 38 ms, and even they missed the deadline in such waves.
+- It ran 37 of the new writes within the first 9 s, and they were committed. It answered none of them in time, nor any of the 18 duplicates, which need no leader. The other new writes got no ID that lasted until other nodes were asked.
+- It refused nothing. A write that finds its identity's queue a second long is refused at once, so the calls waited in the client port or on the way to it, and not for an executor.
+
+The likeliest cause is that its event loop, with cold code and a small part of a core, took more than the 21 ms for a call that the waves left it. Once it is 1.5 s behind, it reads only calls that have been given up,
+and resends at a fixed pace keep it there. A connection or a loop that stood still would leave the same record. No way to that was found by reading.
+
+| Guess | Verdict |
+| --- | --- |
+| The readers, which have a lower priority, got no core | Wrong. These were writes, which do not pass through the readers |
+| It stalled on taking the lead | Wrong. The silence began 9 s earlier, while it followed |
+| The core threads' higher priority (`2871fb37`) | It needs a node that uses 30% of its cores, here ten of 32, which no node got at that load |
+| A change to the Java client or the client port | The probes do not use that client, and the port had not changed since `129ce416` |
+| A loop was lent and not given back | Loops are lent only from 100 writes in 50 ms, and a wave had 82 |
+
+The drill is unchanged. If this comes again, a dump of the silent node's threads and their processor times would tell a slow loop from one that stands still.
+
+## A stop that nobody ordered
+
+In the same check, a node of the drill `chaos` began an orderly stop, as on SIGTERM, and the lone node of `ArchiveOwnerIT` was gone at about that time. The sender was not found. By reading, it was neither a test nor the product.
+They send SIGTERM only through Java's handle of their own child, which compares the process's start time first, and a shell's own jobs. None signals a group or a pattern, and the drill's four other nodes went on.
+The only file of process IDs is the Aeron peer's, whose script checks the command line and sends SIGKILL.
+
+Other work shared the machine, and had left files of IDs whose processes had ended. The 32,768 IDs went round in about two minutes, some 8,000 threads held one at a time, and a signal to a thread's ID ends its whole process.
+So a `kill` from such a file hits a stranger about one time in four. That is the likeliest cause, and it needs a machine that the check does not have to itself.
