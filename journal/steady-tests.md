@@ -199,3 +199,8 @@ The only file of process IDs is the Aeron peer's, whose script checks the comman
 
 Other work shared the machine, and had left files of IDs whose processes had ended. The 32,768 IDs went round in about two minutes, some 8,000 threads held one at a time, and a signal to a thread's ID ends its whole process.
 So a `kill` from such a file hits a stranger about one time in four. That is the likeliest cause, and it needs a machine that the check does not have to itself.
+
+## A hot key that lost no races
+
+The same test then failed at its hot key, in one of three runs on a busy machine. This time `status` was wrong. The bank's client had moved to the leader, where its 20 transactions took turns, so that 15 waited at the gate `conflicts` and none lost a race.
+`status` looked only for lost races, and said that nothing limited the cluster. It now also names a hot key when five transactions wait their turn. With both clients held to the leader, it named the key after 2.6 s.
