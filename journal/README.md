@@ -94,6 +94,8 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [What limits an overloaded cluster](overload.md) | The leader's sequencing thread, and its host. A full node stays full through an election |
+| [Spreading an election's backlog](spreading-a-backlog.md) | For 3 s a write goes where its client waits least, and clients then drift back to even shares |
 | [Going round a slow node](going-round-slow-nodes.md) | One measure moves clients and feeds, and a leader goes by its pauses |
 | [A change of leader at the peak](failover-at-the-peak.md) | Clients sit an election out, and the leader's spare capacity sets the recovery |
 | [Where a change of leader spends its time](change-of-leader.md) | Clients stay spread, signatures are checked once, and discarded code is what is left |
@@ -159,6 +161,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [What the archive and the events cost together](cost-of-everything-on.md) | Feeds wake once a round, and leave the leader |
 | [Feeds that have fallen behind](late-feeds.md) | Late feeds have threads of their own, and share what they read |
 | [A long tail for the feeds](long-tail.md) | Spans are arrays, so the tail holds seconds |
 | [The record](periods.md) | Appended rows lie in segments that are never merged, and retire in whole files, leaving a hash and totals |
@@ -173,6 +176,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [A bucket that is far away](distant-buckets.md) | One round of chunks is stored while the last is read back |
 | [A model test around the real restore](archive-chains.md) | Random chains of restores, moves and faults must each give the model's state or a refusal |
 | [How a rehearsal is kept apart from the real cluster](rehearsals.md) | The mark lives in the term history, and clients keep off a rehearsal |
 | [One way to take over, behind one gate](one-gate.md) | Every restore is a `--take-over` or a `--rehearsal`, for good |
@@ -249,6 +253,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [The recorded check of 0.5.0](recorded-check-of-0.5.0.md) | Seven failing nodes, with lists, the gateway, references and revocations, judged against each promise |
 | [A shorter check](shorter-check.md) | The linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first |
 | [Cases that no design could get right](impossible-cases.md) | Nineteen listed bugs became assumptions, each with its two runs and a test |
 | [Assumptions, reread](assumptions-review.md) | What the libraries really promise, and the defaults and caveats that hid faults |
@@ -268,6 +273,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Release 0.5.0 on seven machines](release-on-seven-machines.md) | Market close, lost leaders and regions, and the drill at 300 million keys, beside 0.4.0 |
 | [Starving a node on one machine](starved-nodes.md) | A local node is starved by a budget of processor time, which signals enforce |
 | [The rig: a yardstick on one machine](rig.md) | A leader and a busy follower on their own cores, beside unchanged nodes, and the figures of 0.4.0 |
 | [The benchmark's method](benchmark-method.md) | Every run checks each balance against what its replies imply |
@@ -295,3 +301,4 @@ Within each subject, the pages that describe the present design come first.
 | [Changed checks, an eleventh review](reviews/review-of-changed-checks-eleventh.md) | The same for the client's choice of node, second copies and the window |
 | [Changed checks, a twelfth review](reviews/review-of-changed-checks-twelfth.md) | The same for the beat, the links' metrics and the simulator's inquiries |
 | [Changed checks, a thirteenth review](reviews/review-of-changed-checks-thirteenth.md) | The same for the engine's new formats, the floor of a wait and the tests' compiler options |
+| [Changed checks, a fourteenth review](reviews/review-of-changed-checks-fourteenth.md) | The same for the client's stepped clock, the drills' several drivers and the engine in mid-upgrade |

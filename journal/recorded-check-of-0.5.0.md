@@ -47,7 +47,7 @@ an Invalid version in a read, two results of a list swapped, a gateway's heads t
 
 ## Runs
 
-The nodes and clients shared five cores with other work, so these runs say nothing of speed. Seeds 12 and 14 had values of up to 1 MiB, trimmed logs, and rows that retired during the run.
+The nodes and clients shared five cores with other work, so these runs say nothing of speed. Seeds 12, 14 and 2702 had values of up to 1 MiB, trimmed logs, and rows that retired during the run.
 
 | Commit | Seed | Faults | Requests | Transactions | Terms | Invalid IDs | Unknown outcomes settled | Violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -56,13 +56,19 @@ The nodes and clients shared five cores with other work, so these runs say nothi
 | `129ce416` | 13 | 24 | 54,826 | 20,855 | 28 | 22 | 2,228 | 0 |
 | `129ce416` | 14 | 23 | 72,466 | 29,619 | 56 | 176 | 3,547 | 0, after the third correction below |
 | `d12eab9c` | 15 | 24 | 64,603 | 28,040 | 41 | 20 | 4,081 | 0 |
+| `3f764cca` | 16 | 6 | 41,746 | 13,826 | 41 | 0 | 2,624 | 0 |
+| `5998a203` | 2701 | 51 | 141,915 | 73,648 | 35 | 30 | 4,632 | 0 |
+| `5998a203` | 2702 | 37 | 104,212 | 50,268 | 33 | 65 | 2,500 | 0 |
 
-Together they judged 42,087 calls in lists, 14,331 answers through a gateway, 44 files of heads after a kill, 2,069 searches by reference, and 2,103 requests and pages of revoked callers.
+The last two ran after the last change to a node or a client, each on eight cores and with only Java's quick compiler.
+Seed 2702 had no commit for 62 s, while three voters were out and the majority needed a node that had lost power. By the faults' times that is a documented wait, but the logs had been deleted. Seed 16 was badly starved, and had none for 59 s.
+
+Seeds 11 to 15 together judged 42,087 calls in lists, 14,331 answers through a gateway, 44 files of heads after a kill, 2,069 searches by reference, and 2,103 requests and pages of revoked callers.
 On such short processor time, commits stopped for up to 39 s while faults overlapped.
 
 Seed 12 made no Invalid ID at all: the cut ended before the slow nodes had elected anybody. A deposed leader now stays cut off until another leads, and some clients only make Pending writes on it.
 
-The checker was wrong three times, and each time the manual allows what the nodes did.
+The checker was wrong three times, and each time the manual allows what the nodes did. Nobody else has reviewed those corrections.
 
 - `ledger.payment` now finds a payment through a grant on one account, also when no bank is named.
 - A backup has the audit trail's rows as they are stored, and the feed has them as JSON. Only their keys and versions are compared.

@@ -131,6 +131,7 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | Batches three times as long; a second executor after 6 ms | None | Dropped | [runs-in-stages](runs-in-stages.md) |
 | The quick level for proposals within a region; a whole stretch at 85% | Not resolved on the rig. By profile, 4% of the executors and 0.6 µs of the port | Kept | [runs-in-stages](runs-in-stages.md) |
 | A roomy node without a beat rests half a spacing | Excess p50 0.2-0.3 ms less in each of three runs | Kept | [runs-in-stages](runs-in-stages.md) |
+| Scan in stages only from 24 writes a batch | A run takes 0.97 times as long in large batches. Small ones had lost 8% | Kept | [runs-in-stages](runs-in-stages.md) |
 
 ## Sequencer
 
@@ -341,6 +342,10 @@ This includes compaction, history, and the record's files and index.
 | A jar's indexer gets many rows at a time | 42 to 0.9 µs a row | Kept | [engine-cost](engine-cost.md) |
 | Sort a finished file's rows by counting | 0.26 to 0.11 µs | Kept | [engine-cost](engine-cost.md) |
 | Make the salts of 64 leaves at once | The tree 0.74 to 0.70 µs | Kept | [engine-cost](engine-cost.md) |
+| The archive stores a round of up to 20 chunks while the last is read back | 33,000 to 110,000 a second before, and all of 200,000 after, behind delays of 20 to 100 ms | Kept | [distant-buckets](distant-buckets.md) |
+| Wake the feeds once a round | None shown on whole nodes; 8.4 to 7.8 µs for feeds and port in one noisy pair | Kept | [cost-of-everything-on](cost-of-everything-on.md) |
+| Move feeds off the leader | Not timed. They took 13% of a leader | Kept | [cost-of-everything-on](cost-of-everything-on.md) |
+| Fetch events' rows ahead; join their JSON without a copy | None | Dropped | [cost-of-everything-on](cost-of-everything-on.md) |
 
 ## Engine and caches
 
@@ -393,6 +398,10 @@ This includes compaction, history, and the record's files and index.
 | Read neighbouring record rows at once; estimate from 128 files | 101M rows: about 145 to 21 s | Kept | [whole-state-in-pieces](whole-state-in-pieces.md) |
 | Hash a comparison's next part ahead | Not measured | Kept | [whole-state-in-pieces](whole-state-in-pieces.md) |
 | Tell a few sessions the true lag, so that a returning node compiles its client path | No figure | Not built | [back-at-full-size](back-at-full-size.md) |
+| The survey waits while a node applies a backlog | 10 to 20 of 105 s of processor time move to after the backlog | Kept | [back-at-full-size](back-at-full-size.md) |
+| The tree skips a backlog | 0.85 µs saved | Kept | [back-at-full-size](back-at-full-size.md) |
+| The index's rebuild waits too | Frees 10 s more, but the index is done after 41 to 50 s, against 33 to 41 | Dropped | [back-at-full-size](back-at-full-size.md) |
+| Digests read and merge the tables in Java | RocksDB's iterator is 45% of the scanners' time | Not built | [whole-state-in-pieces](whole-state-in-pieces.md) |
 
 ## JVM and scheduling
 
@@ -430,6 +439,7 @@ This includes compaction, history, and the record's files and index.
 | The port and executors at nice -5 | p99 51 to 39 ms on one crowded node | Dropped, as was nice 5 for the drain and flushes, which got no figure | [stretched-beats](stretched-beats.md) |
 | Priorities by the allowed cores | The follower's stages in the slowest writes, about 10 to 7.8 ms in one run; none within another | Kept | [commit-path](commit-path.md) |
 | Spin on every core of a virtual machine, so that none sleeps | Worse: a median wait of 57-87 to 84-119 ms | Dropped | [where-the-time-goes](where-the-time-goes.md) |
+| Pin the leader's sequencer, keep a core free for it, or give it nice -20 | None: 188,000, 184,000 and 200,000 a second, against 190,000 to 197,000 | Dropped | [overload](overload.md) |
 
 ## Failover and overload
 
@@ -490,3 +500,6 @@ Few changes to failover were timed by themselves, so many rows give the sign in 
 | Ping a silent node's neighbours at once | In the model, a lost region is left after 316 ms for 561 | Kept | [recovery-by-tenths](recovery-by-tenths.md) |
 | 128 late writes on a full node | In the model, 328 to 500 of 500 answered; inconclusive on real nodes | Kept | [overload-and-non-voters](overload-and-non-voters.md) |
 | Choose leaders by pauses over 4 s | In a replay, time on a host that withholds over a fifth: 17% to 9% | Kept | [steady-leaders](steady-leaders.md) |
+| A node that was overloaded stays full through an election | Not timed. Its queue had grown from 12,000 to 182,000 writes | Kept | [overload](overload.md) |
+| After an election a write goes where its client waits least, near or far | With the core threads' priority restored, recovery on seven machines 5.5–7.6 s to 1.2–2.3, not in turn. None on one machine | Kept | [spreading-a-backlog](spreading-a-backlog.md) |
+| Clients drift back to a drawn node | In the model, even again within 20 s | Kept | [spreading-a-backlog](spreading-a-backlog.md) |

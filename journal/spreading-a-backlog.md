@@ -50,8 +50,8 @@ In two runs at 40,000 a second the busiest follower then took 43 and 47 µs, aga
 
 A test of the client had passed only because its home was the first node to answer after a stall of all. The second lost its clients for good. A home that is late within 200 ms of such a stall is now returned to.
 
-## Open
+## Starved nodes
 
 Three runs of `drill grey --full --cores 3 --rate 12000` on this code gave an excess p99 of 266, 1,293 and 5,370 ms for a starved follower, where earlier code had 50 and 141. A starved leader gave 399, 587 and 1,334, against an aim of 200.
-The follower's fault came first, after a short warm-up, and the host withheld 4% in the worst run. No run in turn has yet told cold code from a fault of these rules.
-By reasoning, no client drifts back to a starved node, since that lags even without clients. If one does, the cure is to keep away for as long as the departure is remembered.
+The follower's fault came first, after a short warm-up, and that was the cause. With 35 s of warm-up, three pairs in turn gave 340, 130 and 41 ms before these rules, and 293, 62 and 88 after.
+A starved leader gave 422, 685 and 452 ms before, and 428, 647 and 530 after. So these rules change neither, and **a starved leader still misses its aim.**
