@@ -1,7 +1,7 @@
 # Coming back at 300 million keys
 
 **Decided:** The leader reads a lagging follower's log ahead of sending it. A node fills its hot cache and rebuilds its index on several threads, and warns clients off while the cache fills. While it applies a backlog, the cache and the receipts' tree wait.
-**Still holds:** Yes. A restarted follower now catches up at the peak. An empty replica did not, before the cache and the tree were made to wait.
+**Still holds:** Yes. A restarted follower now catches up at the peak. An empty replica [gains on the log](release-on-seven-machines.md#the-drill-at-300-million-keys), but has not been seen to catch up.
 
 ## The problem
 
@@ -112,7 +112,7 @@ In a second run on seven machines the archive fell 69 s behind at the peak. Its 
 A round of four chunks, or 135,000 transactions, took 3 to 6 s, while half of the bucket's cores were idle. A round cuts its chunks, stores each and then its twin, and reads both back, one stage after another.
 
 Rounds of eight chunks were tried and taken back unmeasured. They could at most double the 35,000 a second, and a node of 0.4.0 that has just joined checks only the last four chunks before its own log.
-**So such a writer still falls behind at the peak,** also with no copy under way. The cure is [to store the next chunks while the last are read back](distant-buckets.md).
+**So such a writer fell behind at the peak,** also with no copy under way. The cure is [to store the next chunks while the last are read back](distant-buckets.md).
 
 ## What a transaction costs at this size
 

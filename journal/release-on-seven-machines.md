@@ -9,3 +9,75 @@ One 32-core machine cannot hold seven nodes and their drivers at the peak, and h
 3. What do a silent leader, a silent region and a starved node cost at the peak?
 4. Do cold audits finish on separate machines?
 5. Does `drill design-size` pass on 300 million keys, and does the archive keep up?
+
+**The waits are shorter, by less than the aim. A silent leader costs about 2 s. The drill has not passed, and starved nodes and cold audits were not run.**
+
+## Method
+
+The machines and links were of the kind in [where the time goes](where-the-time-goes.md), with four drivers. The new driver and client drove both releases, whose clusters stayed up and took load in turn.
+The hosts withheld up to four cores of a machine, on other machines from minute to minute. Every balance was checked, and 1 to 5% of the banks' payment rows. Only the last pair at market close compared the replicas. No run that ended had a violation.
+
+## Market close at 90,000 a second
+
+There were two million accounts, and 20 or 24 s at the peak.
+
+| Build | Seed | Excess p50; p99, ms | 0.4.0 | The leader; the busiest follower, µs | 0.4.0 |
+| --- | --- | --- | --- | --- | --- |
+| `129ce416` | 81001, 81002 | 18; 54 | 23; 64 | 27; 41 | 32; 46 |
+| `129ce416` | 81011, 81012 | 24; 106 | 35; 177 | 32; 39 | 37; 45 |
+| `5998a203` | 81101 | 16; 52 | 19; 66 | 31; 40 | 32; 46 |
+| `5998a203` | 81102 | 20; 50 | 20; 68 | 29; 40 | 32; 43 |
+| `5998a203` | 81103 | 19; 64 | 22; 107 | 33; 41 | 33; 48 |
+
+On the last build the p50 is 0.86 to 0.98 times 0.4.0's, and the p99 0.60 to 0.79 times. **The aim of 0.6 is missed.** The rig has 0.58 for the median, at 4 ms.
+The other 15 ms are what these machines add to either release: a tunnel on the node's own cores, and a wait for the host at each wake-up. Less work for a transaction hardly shortens those.
+
+## Capacity and overload
+
+One search for the capacity ended at its first step of 80,000 a second, with an excess p99 of 117 ms, and 120 for 0.4.0. Both hold 90,000 in a calm minute, so on these hosts that measure reads the weather. **No ratio was measured.**
+
+[An overloaded cluster](overload.md) is limited by the leader's sequencing thread, so the rate follows the leader's host: 143,000 a second with 1.8 cores withheld, and 192,000 with none. 0.4.0 had 148,000 with 0.8 withheld.
+My first reading of the profile was to move the unpacking of proposals, a sixth of it, off that thread. It already is on another: the profile had summed `core` and `core-relief`.
+
+## Lost machines at 90,000 a second
+
+The nodes were frozen for 10 or 12 s.
+
+| Fault | Build | Gap, s | `recovery_s` | Excess p99 of the run, s |
+| --- | --- | --- | --- | --- |
+| The leader | 0.4.0 | 0.44, 0.46 | 5.2, and none | 0.57, 0.78 |
+| | `129ce416`, in turn with that | 0.45, 0.46 | 5.5, 7.6 | 1.29, 0.83 |
+| | `863c0cd4`, later and on a million accounts | 0.46, 0.43, 0.39 | **1.7, 2.3, 1.2** | 0.59, 0.59, 0.47 |
+| Its region | 0.4.0 | 0.60, 0.61 | None, none | 2.3, 1.7 |
+| | `129ce416`, in turn with the first | 0.44 | None | 3.6 |
+| | `5998a203`, in turn with the second, on a million accounts | 0.49 | **9.5** | 1.4 |
+
+The first runs showed no gain at all, and the samples said why. For 8 s after the region's loss, writes waited 1.5 s for their runs on the new leader, while the western nodes had three cores idle. So now [other regions help with the backlog](spreading-a-backlog.md).
+The hosts differed too between those rows, so the gain is not that change's alone. After a region's loss four nodes serve all banks, each is needed for every commit, and the new leader compiles its code meanwhile. The aim of 3 s is missed.
+
+## The drill at 300 million keys
+
+The import of 100 million accounts took 432, 489 and 455 s. Before the first try, `market-close --full` had an excess of 29; 79 ms, and events took 73 ms at p99. [The archive](distant-buckets.md), 20 ms away, was two transactions behind when it was next asked.
+
+The drill sent messages of 16 bytes, and a write still took 260 bytes of disk, of which the record's index has 110. So the 12.8 GB that an import leaves free last for nine minutes of the peak.
+
+| Try | A restarted follower is healthy after | The empty replica | The end |
+| --- | --- | --- | --- |
+| `817e6563`, after another run and a restart of all nodes | 102 s. It had caught up after about 36, but the cold others were often full | Copied 12.5 GB in 140 s, and was 14 million behind. 150 s later it was 3 million behind | The disks filled |
+| `863c0cd4` | About 20 s | Replayed the leader's whole log. After 260 s it was 17 million behind, and applied 226,000 a second | Ended, as the disks could not last |
+| `5998a203`. I restarted the replica once, to move its log | 22 s | Replayed it too. After 460 s it was 5 million behind | The same |
+
+**So the drill has not passed.** Its other four faults and the comparison were never reached. The replica does gain, where it had not before. These stand in the way:
+
+- **The flush is one thread,** and was 93% busy at 226,000 a second, with four cores idle. The gain on the log is what that leaves over 90,000.
+- **The node stops resting its cache too early.** It counts as caught up once it has what was committed when it was confirmed. In the first try it was then still 6.5 million behind, and slowed from 190,000 a second to 140,000.
+- **It replays the log whenever the leader has all of it.** An import packs into so little log that nothing had been trimmed. Replaying it took 140 to 160 s, where a copy of that smaller state should take about 100.
+- **The disks.** By the rates above, the replica would have served about two minutes after each try ended, or sooner.
+
+I lost the second and third try to a wrong guess, that the log would be trimmed and the replica would copy. A budget of 3 GiB in place of 6 did not change that.
+
+When the disks filled, commits stopped and no node died. RocksDB's Java listener threw `Illegal value provided for BackgroundErrorReason: 5` on a thread of its own, as it does in 0.4.0.
+
+## Audits
+
+`audit --cold` at 40,000 a second failed no audit, and the writes' p99 wait grew 1.05 times, and their excess 1.6 times. But the 2.5 GB of data fitted in memory, so **that was no cold run,** and the question stays open.

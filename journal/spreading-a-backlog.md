@@ -53,5 +53,5 @@ A test of the client had passed only because its home was the first node to answ
 ## Starved nodes
 
 Three runs of `drill grey --full --cores 3 --rate 12000` on this code gave an excess p99 of 266, 1,293 and 5,370 ms for a starved follower, where earlier code had 50 and 141. A starved leader gave 399, 587 and 1,334, against an aim of 200.
-The follower's fault came first, after a short warm-up, and that was the cause. With 35 s of warm-up, three pairs in turn gave 340, 130 and 41 ms before these rules, and 293, 62 and 88 after.
+The follower's fault came first, after a short warm-up, which is the likely cause. With 35 s of warm-up, three pairs in turn gave 340, 130 and 41 ms before these rules, and 293, 62 and 88 after.
 A starved leader gave 422, 685 and 452 ms before, and 428, 647 and 530 after. So these rules change neither, and **a starved leader still misses its aim.**
