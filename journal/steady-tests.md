@@ -204,3 +204,10 @@ So a `kill` from such a file hits a stranger about one time in four. That is the
 
 The same test then failed at its hot key, in one of three runs on a busy machine. This time `status` was wrong. The bank's client had moved to the leader, where its 20 transactions took turns, so that 15 waited at the gate `conflicts` and none lost a race.
 `status` looked only for lost races, and said that nothing limited the cluster. It now also names a hot key when five transactions wait their turn. With both clients held to the leader, it named the key after 2.6 s.
+
+## A margin of one reply
+
+`RudeClientsIT.theUntakenRefusalsOfAListOfBadCallsAreCharged` failed once on a quiet machine. It sent 30 lists at once, and wanted their untaken replies to be charged with over 16 MiB.
+A later change had charged each list 10 MB while it is read, so that most of the 30 were refused. That left 17.6 MiB in five runs of five, which is ten replies. With one fewer, as when the socket's buffers take another, it is 15.8.
+
+The test now sends each list once the node has counted a short call that followed the last. Its lists and its limits are the same, and the charge is about 50 MiB.

@@ -69,9 +69,16 @@ class RudeClientsIT {
   @Test
   void theUntakenRefusalsOfAListOfBadCallsAreCharged() throws Exception {
     String body = "{\"calls\": [" + "7,".repeat(Limits.REQUEST_CALLS - 1) + "7]}";
+    String counted = "{\"calls\": [{\"request_id\": \"1\", \"procedure\": \"x\"}]}";
     Socket socket = rig.socket(node, rig.member("lister"));
 
-    send(socket, (head("POST /v1/calls", body.length()) + body).repeat(30));
+    // Most of 30 lists at once would be refused, for the room that reading them takes.
+    for (int i = 0; i < 30; i++) {
+      double before = requests("write");
+      send(socket, head("POST /v1/calls", body.length()) + body);
+      send(socket, head("POST /v1/calls", counted.length()) + counted);
+      await().atMost(PATIENCE).until(() -> requests("write") > before);
+    }
 
     // The charge for reading the lists is over sooner.
     await()
@@ -206,7 +213,11 @@ class RudeClientsIT {
   }
 
   private double gets() {
-    return rig.metric(node, "tidemark_requests_total{operation=\"get\"");
+    return requests("get");
+  }
+
+  private double requests(String operation) {
+    return rig.metric(node, "tidemark_requests_total{operation=\"" + operation + "\"");
   }
 
   private static String head(String request, int bodyBytes) {
