@@ -214,3 +214,11 @@ A later change had charged each list 10 MB while it is read, so that most of the
 
 The test now sends each list once the node has counted a short call that followed the last. Its lists and its limits are the same, and the charge is about 50 MiB, as it was when the test was written. It fails without the charge.
 The reviewer noted that the bound would now let a charge of a third pass.
+
+## Two looks at the room
+
+`SessionIT.pagesThatAreReadFasterThanTheClientTakesThemWaitAndAreNotRefused` failed once, and rightly. A long read asked whether it must wait for room, and then looked again in order to refuse. By reading, another thread's page took the room in between.
+It now looks once in each turn. No test forces that order.
+
+In the same check, `ArchiveRepairIT.aStateIsNotRebuiltOnALogThatMayHaveLostCommits` waited in vain for its node to refuse the rebuild. **The cause is not known,** as the node's log was not kept.
+One guess is that the flipped bit missed every record. Another is that the node rebuilt its state when it should not have.

@@ -46,6 +46,7 @@ import io.tidemark.wire.v1.WriteReply;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -369,12 +370,19 @@ final class Reads {
     }
     // The disk can outrun a long link, which is no reason to refuse an audit's next page.
     boolean isLong = !lane.equals(origin.caller().account().readers());
+    // A second look would refuse a read whose room another thread's page has just taken.
+    var foundRoom = new AtomicBoolean();
     return Tasks.runAfterWaiting(
         ready,
         lane,
-        () -> isLong && lacksRoom(origin) && !origin.isGone(),
         () -> {
-          requireRoom(origin);
+          foundRoom.set(!lacksRoom(origin));
+          return isLong && !foundRoom.get() && !origin.isGone();
+        },
+        () -> {
+          if (!foundRoom.get()) {
+            requireRoom(origin);
+          }
           try (Snapshot snapshot = versions.explained(choice.open());
               var access =
                   versions.explained(() -> ReadRights.to(snapshot, origin.caller(), sources))) {
