@@ -335,7 +335,9 @@
           <runOrder>balanced</runOrder>
           <runOrderStatisticsFileChecksum>durations</runOrderStatisticsFileChecksum>
           <properties>
-            <configurationParameters>junit.jupiter.testmethod.order.default=org.junit.jupiter.api.MethodOrderer$MethodName</configurationParameters>
+            <configurationParameters>junit.jupiter.testmethod.order.default=org.junit.jupiter.api.MethodOrderer$MethodName
+              junit.jupiter.extensions.autodetection.enabled=true
+              junit.jupiter.tempdir.cleanup.mode.default=on_success</configurationParameters>
           </properties>
         </configuration>
         <executions>

@@ -40,6 +40,9 @@ import java.util.function.BooleanSupplier;
  * }
  */
 public final class LocalCluster implements AutoCloseable {
+  /** The system property that names a folder in which a cluster leaves its nodes' logs. */
+  public static final String KEPT_LOGS_PROPERTY = "tidemark.keptLogs";
+
   private static final Duration STARTUP = Duration.ofMinutes(3);
   private static final Path MEMORY = Path.of("/dev/shm");
   private static final String TEMPORARY_PREFIX = "tidemark-";
@@ -247,11 +250,24 @@ public final class LocalCluster implements AutoCloseable {
       }
       Files.deleteIfExists(folder.clusterFile());
       claim.close();
+      keepLogs();
       for (Path temporary : temporaries) {
         delete(temporary);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private void keepLogs() throws IOException {
+    String kept = System.getProperty(KEPT_LOGS_PROPERTY);
+    if (kept != null) {
+      Path copies = Files.createTempDirectory(Files.createDirectories(Path.of(kept)), "cluster-");
+      for (Map.Entry<String, NodeProcess> node : processes.entrySet()) {
+        if (Files.isRegularFile(node.getValue().log())) {
+          Files.copy(node.getValue().log(), copies.resolve(node.getKey() + ".log"));
+        }
+      }
     }
   }
 
