@@ -13,6 +13,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** A user's terminal, in a folder of its own, with the built distribution on the path. */
@@ -138,17 +141,31 @@ public record Shell(Path folder) {
     return output.toString();
   }
 
-  /** Runs a command until its output has {@code text} in it. */
-  public void eventually(String command, String text) {
-    Await.until(
-        "'" + text + "' from " + command,
-        Duration.ofMinutes(2),
-        () -> {
-          try {
-            return run(command).output().contains(text);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+  /** Runs a command until its output has {@code text} in it, and returns that output. */
+  @CanIgnoreReturnValue
+  public String eventually(String command, String text) {
+    return eventually(command, "'" + text + "'", result -> result.output().contains(text)).output();
+  }
+
+  /** Runs a command until it ends as {@code wanted}, which {@code what} puts into words. */
+  @CanIgnoreReturnValue
+  public Result eventually(String command, String what, Predicate<Result> wanted) {
+    var last = new AtomicReference<Result>();
+    try {
+      return Await.value(
+          what + " from " + command,
+          Duration.ofMinutes(2),
+          () -> {
+            try {
+              Result result = run(command);
+              last.set(result);
+              return Optional.of(result).filter(wanted);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (Await.Timeout e) {
+      throw new AssertionError(e.getMessage() + ". The last run gave " + last.get(), e);
+    }
   }
 }
