@@ -182,7 +182,7 @@ public final class Replica {
         consensus.recentPauseNanos(),
         nowNanos);
     // A node that serves puts nothing off, or an overload would stop its receipts.
-    store.catchUpTo(now.serving() && !lag.hasLasted() ? 0 : consensus.committed().seqno());
+    store.catchUpTo(now.serving() && !lag.hasLasted() ? 0 : knownCommittedSeqno());
     readIndexServer.answer(now, nowNanos);
     readIndexes.ask(now.leader(), nowNanos);
     outbox.forEach(Runnable::run);
@@ -292,6 +292,11 @@ public final class Replica {
     return watches;
   }
 
+  /** How far the cluster is known to have committed. This node's own log may end far short. */
+  private long knownCommittedSeqno() {
+    return Math.max(consensus.committed().seqno(), consensus.announcedSeqno());
+  }
+
   private ReplicaStatus currentStatus() {
     long leaseEndNanos = consensus.leaseUntilNanos();
     // A restart may lose an unsynced tail that it knew to be committed, or follow a run elsewhere.
@@ -300,7 +305,7 @@ public final class Replica {
     if (!consensus.confirmed()) {
       catchUpSeqno = Long.MAX_VALUE;
     } else if (nowNanos < leaseEndNanos) {
-      long announced = Math.max(consensus.committed().seqno(), consensus.announcedSeqno());
+      long announced = knownCommittedSeqno();
       recency.announced(announced, nowNanos);
       if (catchUpSeqno == Long.MAX_VALUE && !applier.suspended()) {
         catchUpSeqno = announced;

@@ -203,7 +203,12 @@ public final class Store {
    * meanwhile: the filling of the hot cache, and the receipts' tree (journal/back-at-full-size.md).
    */
   public boolean isCatchingUp() {
-    return catchUpSeqno - drained().seqno() > BACKLOG_VERSIONS;
+    return versionsToCatchUp() > BACKLOG_VERSIONS;
+  }
+
+  /** How far the engine is from the position that it should {@linkplain #catchUpTo hurry to}. */
+  public long versionsToCatchUp() {
+    return Math.max(0, catchUpSeqno - drained().seqno());
   }
 
   /** Writer: names a committed position that the engine should hurry to, or zero for none. */
