@@ -301,14 +301,14 @@ public final class Nodes implements AutoCloseable {
   }
 
   /** No row is ever deleted there, so the pages need not be of one version. */
-  private static List<Row> revocationsAt(TidemarkBlockingStub leader) {
+  private static List<Row> revocationsAt(TidemarkBlockingStub node) {
     var scan = ScanRequest.newBuilder();
     scan.getOptionsBuilder().setView(View.VIEW_LINEARIZABLE);
     scan.getRangeBuilder().setTable(Table.REVOKED.name());
     List<Row> rows = new ArrayList<>();
     Page page;
     do {
-      page = leader.scan(scan.build());
+      page = node.scan(scan.build());
       Pages.rows(page).forEachRemaining(rows::add);
       scan.getRangeBuilder().setFrom(page.getNext());
     } while (page.hasNext());
@@ -472,8 +472,7 @@ public final class Nodes implements AutoCloseable {
 
   /**
    * A machine that was shut out can lead a cluster of its own at any term. So this is the leader
-   * that most follow, of those whose certificate the cluster's folder has not revoked. A tie is
-   * waited out.
+   * that most follow, of those that are not shut out. A tie is waited out.
    */
   private Optional<String> rightfulLeader() {
     Collection<NodeStatus> all = allStatuses();
@@ -481,7 +480,7 @@ public final class Nodes implements AutoCloseable {
         leader -> all.stream().filter(each -> each.getLeader().equals(leader.getNode())).count();
     List<NodeStatus> ranked =
         all.stream()
-            .filter(status -> leads(status) && !mayBeRevoked(status.getNode()))
+            .filter(status -> leads(status) && isAccepted(status.getNode(), all))
             .sorted(Comparator.comparingLong(followers).reversed())
             .toList();
     boolean tied =
@@ -494,12 +493,39 @@ public final class Nodes implements AutoCloseable {
     return status.getRole().equals("leader") && status.getWritable();
   }
 
-  private boolean mayBeRevoked(String node) {
+  /**
+   * A recovery leaves the nodes that it goes on with their certificates, even those that the folder
+   * has revoked. Only a follower that the folder trusts can say so.
+   */
+  private boolean isAccepted(String leader, Collection<NodeStatus> all) {
+    Set<String> revoked = revokedInFolder();
+    if (revoked.isEmpty()) {
+      return true;
+    }
+    Optional<String> serial = presented(leader).map(Identity::serial);
+    return serial.isPresent()
+        && (!revoked.contains(serial.get())
+            || all.stream()
+                .filter(each -> each.getLeader().equals(leader))
+                .map(NodeStatus::getNode)
+                .filter(
+                    node ->
+                        presented(node).filter(own -> !revoked.contains(own.serial())).isPresent())
+                .anyMatch(follower -> accepts(follower, serial.get())));
+  }
+
+  private boolean accepts(String node, String serial) {
     try {
-      Path folder = Path.of(cluster.get().ca()).resolveSibling("..");
-      Set<String> revoked = ClusterFolder.revokedIn(folder);
-      return !revoked.isEmpty()
-          && presented(node).map(shown -> revoked.contains(shown.serial())).orElse(true);
+      return revocationsAt(stub(node, HANDSHAKE_DEADLINE)).stream()
+          .noneMatch(row -> row.key().asUtf8().equals(serial));
+    } catch (StatusRuntimeException _) {
+      return false;
+    }
+  }
+
+  private Set<String> revokedInFolder() {
+    try {
+      return ClusterFolder.revokedIn(Path.of(cluster.get().ca()).resolveSibling(".."));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,6 +2,7 @@ package io.tidemark.admin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Server;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyServerBuilder;
@@ -13,7 +14,9 @@ import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.RevokeRequest;
+import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import java.io.IOException;
@@ -25,15 +28,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A machine that was shut out leads a cluster of one, at a higher term than the real one. */
+/** A machine that was shut out leads a cluster of its own, at a higher term than the real one. */
 class NodesTest {
   private final List<Server> servers = new ArrayList<>();
   private final List<Inventory.Node> entries = new ArrayList<>();
+  private final List<String> revokedInCluster = new CopyOnWriteArrayList<>();
   private ClusterFolder folder;
 
   @BeforeEach
@@ -59,6 +64,28 @@ class NodesTest {
     var _ = start("real", "real", 2);
     var _ = start("follower", "real", 2);
     var _ = start("shut-out", "shut-out", 9);
+
+    assertOnlyTheRealLeaderIsAsked();
+  }
+
+  @Test
+  void aLeaderWhoseCertificateARecoveryHasKeptIsAskedOnItsFollowersWord() throws IOException {
+    folder.noteRevoked(start("real", "real", 2));
+    var _ = start("follower", "real", 2);
+    folder.noteRevoked(start("shut-out", "shut-out", 9));
+    folder.noteRevoked(start("second", "shut-out", 9));
+    folder.noteRevoked(start("third", "shut-out", 9));
+
+    assertOnlyTheRealLeaderIsAsked();
+  }
+
+  @Test
+  void theFollowersOfItsSuccessorDoNotSpeakForARevokedLeader() throws IOException {
+    var _ = start("real", "real", 2);
+    String serial = start("shut-out", "shut-out", 9);
+    var _ = start("follower", "shut-out", 9);
+    folder.noteRevoked(serial);
+    revokedInCluster.add(serial);
 
     assertOnlyTheRealLeaderIsAsked();
   }
@@ -100,7 +127,7 @@ class NodesTest {
     return own.identity().serial();
   }
 
-  private static final class Fake extends TidemarkGrpc.TidemarkImplBase {
+  private final class Fake extends TidemarkGrpc.TidemarkImplBase {
     private final NodeStatus status;
 
     Fake(NodeStatus status) {
@@ -110,6 +137,15 @@ class NodesTest {
     @Override
     public void getStatus(StatusRequest request, StreamObserver<NodeStatus> replies) {
       replies.onNext(status);
+      replies.onCompleted();
+    }
+
+    @Override
+    public void scan(ScanRequest request, StreamObserver<Page> replies) {
+      var page = Page.newBuilder();
+      revokedInCluster.forEach(
+          serial -> page.addRowsBuilder().setKey(ByteString.copyFromUtf8(serial)));
+      replies.onNext(page.build());
       replies.onCompleted();
     }
 

@@ -120,6 +120,8 @@ class LostRevocationIT {
       cluster.nodes().awaitHealthy(all);
       answersWhileClosed.addAll(answersTo(cluster, "honest"));
 
+      // The folder has revoked its certificate, and any of the three may have been elected.
+      shell.eventually("tidemark transfer-leader --dir c west-1", "west-1 leads");
       shell.ok("tidemark cert revoke --dir c --force --name forgotten");
       confirm(shell, cluster);
       tableOnceConfirmed = shell.ok(scan);
