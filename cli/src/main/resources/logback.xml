@@ -13,6 +13,8 @@
   <logger name="com.linecorp.armeria.server.AbstractHttpResponseSubscriber" level="ERROR"/>
   <!-- It prints a line for each failed handshake, without the cause. Handshakes logs those. -->
   <logger name="com.linecorp.armeria.server.HttpServerPipelineConfigurator" level="ERROR"/>
+  <!-- It warns on a host with only loopback, and then makes up an ID that serves as well. -->
+  <logger name="io.netty.util.internal.MacAddressUtil" level="ERROR"/>
   <root level="WARN">
     <appender-ref ref="stderr"/>
   </root>
