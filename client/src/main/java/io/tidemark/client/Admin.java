@@ -110,8 +110,17 @@ public final class Admin {
 
   /** The keys most fought over on a node in the last minute, as the JSON of {@code sys.hot}. */
   public CompletableFuture<Bytes> hotKeysAsync(String node) {
+    return hotKeysAsync(node, "{}");
+  }
+
+  /** The same of the last few seconds. Nodes before release 0.5.0 refuse it. */
+  public CompletableFuture<Bytes> hotKeysNowAsync(String node) {
+    return hotKeysAsync(node, "{\"now\":true}");
+  }
+
+  private CompletableFuture<Bytes> hotKeysAsync(String node, String arguments) {
     return new Reads(dispatcher, () -> Route.only(node))
-        .query("sys.hot", Bytes.utf8("{}"), View.COMMITTED)
+        .query("sys.hot", Bytes.utf8(arguments), View.COMMITTED)
         .thenApply(Answer::json);
   }
 

@@ -56,7 +56,7 @@ public final class Diagnosis {
   private static final List<Gate> GATES_OF_CLIENTS =
       List.of(Gate.CONNECTIONS, Gate.PACING, Gate.SESSION_CREDIT);
 
-  /** The key on which most races were lost of late. It is null for one who may not read it. */
+  /** The key most fought over in the last seconds. It is null for one who may not read it. */
   public record HotKey(String table, @Nullable String key, List<String> procedures) {}
 
   private final SortedMap<String, Vitals> vitals;
@@ -89,6 +89,11 @@ public final class Diagnosis {
   /** Whether so many writes fight that it is worth asking over which key. */
   public static boolean isContended(Collection<Vitals> nodes) {
     return losesManyRaces(nodes) || waitingTheirTurn(nodes) >= MANY_IN_TURN;
+  }
+
+  /** Whether transactions wait their turn on this node, which alone knows at which key. */
+  public static boolean holdsTurns(Vitals node) {
+    return held(node, List.of(Gate.CONFLICTS)) > 0;
   }
 
   private static double waitingTheirTurn(Collection<Vitals> nodes) {
@@ -212,10 +217,27 @@ public final class Diagnosis {
     causes.add(new Cause(Kind.HOT_KEY, subjects, "a hot key: " + sign + where));
     vitals.forEach(
         (node, own) -> {
-          if (held(own, GATES_OF_RACES) > 0) {
+          if (queuesForRaces(own, lost)) {
             explained.add(node);
           }
         });
+  }
+
+  /**
+   * Losers that are run again also make a queue at the gates before theirs, but only if they are
+   * many among the node's writes. Those that wait their turn delay nobody else.
+   */
+  private static boolean queuesForRaces(Vitals node, long lostPerSecond) {
+    return fullestGate(node).filter(GATES_OF_RACES::contains).isPresent()
+        || (held(node, List.of(Gate.RACES, Gate.RERUNS)) > 0
+            && lostPerSecond >= node.getCommitsPerS() / 10);
+  }
+
+  /** The gate that holds the most writes, if any holds some. */
+  private static Optional<Gate> fullestGate(Vitals node) {
+    return Stream.of(Gate.values())
+        .filter(gate -> !GATES_OF_CLIENTS.contains(gate) && held(node, List.of(gate)) > 0)
+        .max(Comparator.comparingDouble(gate -> held(node, List.of(gate))));
   }
 
   /** A flood is a queue that is nearly all one sender's. If all wait alike, the node is full. */
@@ -278,14 +300,10 @@ public final class Diagnosis {
   }
 
   private void judgeGates(String node, Vitals own) {
-    if (explained.contains(node) || processor(node, own).isPresent()) {
+    Gate gate = fullestGate(own).orElse(null);
+    if (gate == null || explained.contains(node) || processor(node, own).isPresent()) {
       return;
     }
-    Optional<Gate> worst =
-        Stream.of(Gate.values())
-            .filter(gate -> !GATES_OF_CLIENTS.contains(gate))
-            .max(Comparator.comparingDouble(gate -> held(own, List.of(gate))));
-    Gate gate = worst.orElseThrow();
     double held = held(own, List.of(gate));
     if (held < 1 || held / Math.max(1, own.getCommitsPerS()) * 1000 < HELD_MILLIS) {
       return;

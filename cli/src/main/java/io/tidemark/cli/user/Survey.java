@@ -1,5 +1,6 @@
 package io.tidemark.cli.user;
 
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.cli.slowness.Diagnosis;
 import io.tidemark.client.Admin;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,15 +65,19 @@ final class Survey {
 
   /** The races lost on each node, as more than one may have led in the last minute. */
   List<HotKeysQuery.Answer> hotKeys(BiConsumer<String, Throwable> onFailure) {
-    return List.copyOf(gather(nodes, this::hotKeysOf, onFailure).values());
+    return List.copyOf(
+        gather(nodes, node -> admin.hotKeysAsync(node).thenApply(Survey::readHotKeys), onFailure)
+            .values());
   }
 
-  /** The key to blame, if the answers show that there is one and a leader names it in time. */
+  /** The key to blame, if the answers show that there is one and a node names it in time. */
   Diagnosis.@Nullable HotKey hottest(Map<String, NodeStatus> answers) {
     if (!Diagnosis.isContended(ClusterStatus.vitalsOf(answers).values())) {
       return null;
     }
-    return leadersHotKeys(answers).stream()
+    Predicate<NodeStatus> seesFights =
+        node -> ClusterStatus.leads(node) || Diagnosis.holdsTurns(node.getVitals());
+    return promptHotKeys(answers, seesFights, admin::hotKeysNowAsync).stream()
         .findFirst()
         .map(
             hot ->
@@ -82,21 +88,27 @@ final class Survey {
 
   /** The keys most fought over, as far as the nodes that lead say so in time. */
   List<HotKeysQuery.HotKey> leadersHotKeys(Map<String, NodeStatus> answers) {
+    return promptHotKeys(answers, ClusterStatus::leads, admin::hotKeysAsync);
+  }
+
+  private static List<HotKeysQuery.HotKey> promptHotKeys(
+      Map<String, NodeStatus> answers,
+      Predicate<NodeStatus> asked,
+      Function<String, CompletableFuture<Bytes>> question) {
     Map<String, HotKeysQuery.Answer> fought =
         gather(
-            answers.values().stream()
-                .filter(ClusterStatus::leads)
-                .map(NodeStatus::getNode)
-                .toList(),
-            node -> hotKeysOf(node).orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS),
+            answers.values().stream().filter(asked).map(NodeStatus::getNode).toList(),
+            node ->
+                question
+                    .apply(node)
+                    .thenApply(Survey::readHotKeys)
+                    .orTimeout(PATIENCE.toMillis(), TimeUnit.MILLISECONDS),
             (_, _) -> {});
     return HotKeysQuery.Answer.sum(List.copyOf(fought.values())).keys();
   }
 
-  private CompletableFuture<HotKeysQuery.Answer> hotKeysOf(String node) {
-    return admin
-        .hotKeysAsync(node)
-        .thenApply(json -> Json.readKnown(json, HotKeysQuery.Answer.class));
+  private static HotKeysQuery.Answer readHotKeys(Bytes json) {
+    return Json.readKnown(json, HotKeysQuery.Answer.class);
   }
 
   private static List<String> names(Collection<NodeStatus> answers) {

@@ -118,6 +118,28 @@ class DiagnosisTest {
   }
 
   @Test
+  void aHotKeyThatHoldsFewOfANodesWritesHidesNoFloodThere() {
+    flood("w1");
+    hold("w1", "conflicts", 13);
+    assertThat(causes()).containsExactly("hot_key t k", "flood alder");
+
+    node("e1").setLostRacesPerS(100);
+    hold("w1", "reruns", 20);
+    assertThat(causes()).containsExactly("hot_key t k", "flood alder");
+  }
+
+  @Test
+  void aBankWhoseQueueComesFromAHotKeyIsNoFlood() {
+    flood("w1");
+    hold("w1", "conflicts", 1500);
+    flood("w2");
+    hold("w2", "reruns", 20);
+    node("e1").setLostRacesPerS(9000);
+
+    assertThat(causes()).containsExactly("hot_key t k");
+  }
+
+  @Test
   void aFloodIsOneSendersQueueAndAFullNodeIsEverybodys() {
     flood("w1");
     flood("w2");

@@ -22,21 +22,21 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The query for the keys that were most fought over while this node led, in the last minute. */
+/** The query for the keys that were most fought over on this node in the last minute. */
 public record HotKeysQuery(HotKeys hotKeys) implements Application {
   public static final String PROCEDURE = "sys.hot";
 
   private static final int MOST = 20;
 
-  /** The query takes no arguments. */
-  public record Nothing() {}
+  /** With {@code now}, only the last few seconds count. */
+  public record Question(@Nullable Boolean now) {}
 
   /**
    * One key, or the start of a range.
    *
    * @param index set if the key is one of this index
    * @param key null for an operator who may not read it
-   * @param losses the races that were lost on it
+   * @param losses the races that were lost on it, and the turns that were waited to avoid one
    * @param procedures those that lost them. A client's own transaction counts as {@code commit}
    */
   public record HotKey(
@@ -85,12 +85,15 @@ public record HotKeysQuery(HotKeys hotKeys) implements Application {
   @Override
   public List<Procedure<?>> procedures() {
     return List.of(
-        Procedure.query(PROCEDURE, Nothing.class, (tx, _) -> answer((StoredTransaction) tx)));
+        Procedure.query(
+            PROCEDURE, Question.class, (tx, asked) -> answer((StoredTransaction) tx, asked)));
   }
 
-  private Answer answer(StoredTransaction tx) {
+  private Answer answer(StoredTransaction tx, Question asked) {
+    List<HotKeys.Fight> fights =
+        Boolean.TRUE.equals(asked.now()) ? hotKeys.lastSeconds() : hotKeys.lastMinute();
     return new Answer(
-        hotKeys.lastMinute().stream()
+        fights.stream()
             .map(fight -> describe(fight, tx))
             .filter(Objects::nonNull)
             .limit(MOST)

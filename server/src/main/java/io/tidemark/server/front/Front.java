@@ -98,7 +98,7 @@ public final class Front implements AutoCloseable {
     var tally = new RequestCounts(parts.registry());
     replica = parts.sources().replica();
     feedTicker = new FeedTicker(parts.sources());
-    admission = new Admission(replica.writeFlow());
+    admission = new Admission(replica.writeFlow(), parts.sources().preparer()::noteTurn);
     admission.bindTo(parts.registry());
     WriteFlow flow = replica.writeFlow();
     var beat = new Beat(tally::admitted, tally::received, flow::gathering, System.nanoTime());

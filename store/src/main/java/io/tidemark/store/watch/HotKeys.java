@@ -3,6 +3,7 @@ package io.tidemark.store.watch;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -13,14 +14,12 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 
 /**
- * The keys on which most races were lost in the last minute, in bounded memory. Each ten seconds
- * has a Misra-Gries summary, so a count is short by at most one in {@value #KEYS} of all losses.
+ * The keys on which most races were lost of late, in bounded memory. Each slice of time has a
+ * Misra-Gries summary, so a count is short by at most one in {@value #KEYS} of all losses.
  */
 public final class HotKeys {
   private static final int KEYS = 512;
   private static final int PROCEDURES = 16;
-  private static final int SLICES = 6;
-  private static final long SLICE_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A key, or the start of a range, and who lost on it. */
   public static final class Fight {
@@ -47,52 +46,82 @@ public final class HotKeys {
 
   private record Slice(long number, Map<StoredKey, Fight> fights) {}
 
+  /** The present slice of time, and so many before it. */
+  private static final class Span {
+    private final int earlierSlices;
+    private final long sliceNanos;
+    private final Deque<Slice> slices = new ArrayDeque<>();
+
+    Span(int earlierSlices, Duration slice) {
+      this.earlierSlices = earlierSlices;
+      sliceNanos = slice.toNanos();
+    }
+
+    void count(StoredKey key, String loser, long nowNanos) {
+      Map<StoredKey, Fight> fights = sliceAt(nowNanos).fights();
+      if (fights.size() >= KEYS && !fights.containsKey(key)) {
+        fights.values().removeIf(fight -> --fight.losses == 0);
+        return;
+      }
+      Fight fight = fights.computeIfAbsent(key, Fight::new);
+      fight.losses++;
+      if (fight.losers.size() < PROCEDURES) {
+        fight.losers.add(loser);
+      }
+    }
+
+    Collection<Fight> merged(long nowNanos) {
+      var _ = sliceAt(nowNanos);
+      Map<StoredKey, Fight> all = new HashMap<>();
+      for (Slice slice : slices) {
+        for (Fight part : slice.fights().values()) {
+          Fight sum = all.computeIfAbsent(part.key, Fight::new);
+          sum.losses += part.losses;
+          sum.losers.addAll(part.losers);
+        }
+      }
+      return all.values();
+    }
+
+    private Slice sliceAt(long nowNanos) {
+      long number = Math.floorDiv(nowNanos, sliceNanos);
+      if (slices.isEmpty() || slices.getLast().number() != number) {
+        slices.removeIf(slice -> number - slice.number() > earlierSlices);
+        slices.add(new Slice(number, new HashMap<>()));
+      }
+      return slices.getLast();
+    }
+  }
+
   private final LongSupplier nanoClock;
-  private final Deque<Slice> slices = new ArrayDeque<>();
+  private final Span minute = new Span(6, Duration.ofSeconds(10));
+  private final Span seconds = new Span(2, Duration.ofSeconds(2));
 
   HotKeys(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
   public synchronized void lost(StoredKey key, String loser) {
-    Map<StoredKey, Fight> fights = current().fights();
-    if (fights.size() >= KEYS && !fights.containsKey(key)) {
-      fights.values().removeIf(fight -> --fight.losses == 0);
-      return;
-    }
-    Fight fight = fights.computeIfAbsent(key, Fight::new);
-    fight.losses++;
-    if (fight.losers.size() < PROCEDURES) {
-      fight.losers.add(loser);
-    }
+    long nowNanos = nanoClock.getAsLong();
+    minute.count(key, loser, nowNanos);
+    seconds.count(key, loser, nowNanos);
   }
 
   /** Worst first. */
   public List<Fight> lastMinute() {
-    return merged().values().stream()
-        .sorted(Comparator.comparingLong(Fight::losses).reversed())
-        .toList();
+    return worstFirst(minute);
   }
 
-  private synchronized Map<StoredKey, Fight> merged() {
-    var _ = current();
-    Map<StoredKey, Fight> all = new HashMap<>();
-    for (Slice slice : slices) {
-      for (Fight part : slice.fights().values()) {
-        Fight sum = all.computeIfAbsent(part.key, Fight::new);
-        sum.losses += part.losses;
-        sum.losers.addAll(part.losers);
-      }
-    }
-    return all;
+  /** The same of the last four to six seconds. */
+  public List<Fight> lastSeconds() {
+    return worstFirst(seconds);
   }
 
-  private Slice current() {
-    long number = Math.floorDiv(nanoClock.getAsLong(), SLICE_NANOS);
-    if (slices.isEmpty() || slices.getLast().number() != number) {
-      slices.removeIf(slice -> number - slice.number() > SLICES);
-      slices.add(new Slice(number, new HashMap<>()));
+  private List<Fight> worstFirst(Span span) {
+    Collection<Fight> fights;
+    synchronized (this) {
+      fights = span.merged(nanoClock.getAsLong());
     }
-    return slices.getLast();
+    return fights.stream().sorted(Comparator.comparingLong(Fight::losses).reversed()).toList();
   }
 }

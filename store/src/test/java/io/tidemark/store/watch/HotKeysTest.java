@@ -30,4 +30,17 @@ class HotKeysTest {
     nanos += Duration.ofSeconds(70).toNanos();
     assertThat(hotKeys.lastMinute()).isEmpty();
   }
+
+  @Test
+  void aKeyThatWasHotterEarlierInTheMinuteIsNotAmongThoseOfTheLastSeconds() {
+    for (int i = 0; i < 100; i++) {
+      hotKeys.lost(key(1), "earlier");
+    }
+    nanos += Duration.ofSeconds(3).toNanos();
+    hotKeys.lost(key(2), "later");
+    nanos += Duration.ofSeconds(4).toNanos();
+
+    assertThat(hotKeys.lastMinute()).map(HotKeys.Fight::key).containsExactly(key(1), key(2));
+    assertThat(hotKeys.lastSeconds()).map(HotKeys.Fight::key).containsExactly(key(2));
+  }
 }

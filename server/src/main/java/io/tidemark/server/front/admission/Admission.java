@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.replica.flow.Gate;
@@ -12,6 +13,7 @@ import io.tidemark.replica.flow.WriteFlow;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /** A node's pools and budgets, their sizes, and each identity's account with them. */
@@ -27,6 +29,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private static final long AUDITOR_HEAP_BYTES = 48 * MIB;
 
   private final WriteFlow writes;
+  private final BiConsumer<String, Bytes> turns;
   private final FairPool readers;
   private final FairPool auditors;
   private final FairPool liveFeeds;
@@ -42,9 +45,12 @@ public final class Admission implements MeterBinder, AutoCloseable {
   /** Bounded by the identities that the cluster's authority has issued. */
   private final Map<Principal, IdentityBudget> accounts = new ConcurrentHashMap<>();
 
-  /** Starts the pools. */
-  public Admission(WriteFlow writes) {
+  /**
+   * Starts the pools. {@code turns} is given each table and key at which a write waits its turn.
+   */
+  public Admission(WriteFlow writes, BiConsumer<String, Bytes> turns) {
     this.writes = writes;
+    this.turns = turns;
     // More threads than cores, because they also wait for the disk.
     int readerThreads = Math.clamp(2L * CORES, 4, 16);
     readers = new FairPool("reader", readerThreads, READ_NICENESS, Duration.ofMillis(500));
@@ -99,7 +105,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
         bufferBytes.newShare(),
         calls.newShare(),
         new Pacer(10_000, 100, Duration.ofMillis(50)),
-        new Contention(System::nanoTime),
+        new Contention(System::nanoTime, turns),
         new Pacer(20_000, 20_000, Duration.ofMillis(50)),
         new Pacer(500, 2000, Duration.ofSeconds(1)),
         new Pacer(1000, 1000, Duration.ofMillis(50)),

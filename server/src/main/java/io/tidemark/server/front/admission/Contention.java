@@ -6,7 +6,10 @@ import io.tidemark.api.Bytes;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Result;
 import java.time.Duration;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,13 +33,18 @@ public final class Contention {
   private record Key(String table, Bytes key) {}
 
   private final LongSupplier clock;
+  private final BiConsumer<String, Bytes> turns;
   private final Cache<Key, Turnstile> turnstiles =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(MOST_KEYS).build();
   private final Pacer otherConflicts =
       new Pacer(Turnstile.PER_SECOND, Turnstile.FREE_CONFLICTS, Duration.ofMillis(250));
 
-  Contention(LongSupplier clock) {
+  /**
+   * {@code turns} is given the table and key at which a winner is held, as no lost race shows that.
+   */
+  Contention(LongSupplier clock, BiConsumer<String, Bytes> turns) {
     this.clock = clock;
+    this.turns = turns;
   }
 
   /** Takes a conflict's reply to run later on any thread, or returns false if it may go now. */
@@ -56,10 +64,17 @@ public final class Contention {
   }
 
   /** Likewise for a transaction that took effect, which is held only while others wait. */
-  public boolean holdsWinner(Operation operation, Runnable reply) {
+  public boolean holdsWinner(Operation operation, Outcome.Applied outcome, Runnable reply) {
     Key key = rewrittenKey(operation);
     Turnstile turnstile = key == null ? null : turnstiles.getIfPresent(key);
-    return turnstile != null && turnstile.holdsWinner(reply);
+    if (key == null || turnstile == null || !turnstile.holdsWinner(reply)) {
+      return false;
+    }
+    // Only a transaction that has just run is known to name a valid key.
+    if (!outcome.duplicate() && !(outcome.result() instanceof Result.Declined)) {
+      turns.accept(key.table(), key.key());
+    }
+    return true;
   }
 
   /** The first key that is both read and written, which is what such transactions fight over. */

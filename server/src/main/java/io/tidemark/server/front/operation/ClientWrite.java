@@ -149,7 +149,7 @@ final class ClientWrite implements Write, Runnable {
     tally.notes().settled(request(), outcome, status, waitNanos, delay);
     if (call.wasToldPending()
         || !(operation() instanceof Operation.Commit)
-        || !contention().holdsWinner(operation(), later(() -> finish(outcome)))) {
+        || !contention().holdsWinner(operation(), outcome, later(() -> finish(outcome)))) {
       finish(outcome);
     }
   }

@@ -3,8 +3,11 @@ package io.tidemark.server.front.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.Result;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,7 +18,9 @@ import org.junit.jupiter.api.Test;
 
 class ContentionTest {
   private long nowNanos;
-  private final Contention contention = new Contention(() -> nowNanos);
+  private final List<String> turns = new ArrayList<>();
+  private final Contention contention =
+      new Contention(() -> nowNanos, (table, key) -> turns.add(table + " " + key.asUtf8()));
   private final Queue<Runnable> timers = new ArrayDeque<>();
   private final List<String> released = new ArrayList<>();
 
@@ -32,7 +37,12 @@ class ContentionTest {
   }
 
   private boolean win(String key) {
-    return contention.holdsWinner(rewrite(key), () -> released.add("winner"));
+    return win(key, new Result.Returned(Bytes.EMPTY), false);
+  }
+
+  private boolean win(String key, Result result, boolean isDuplicate) {
+    var outcome = new Outcome.Applied(new TxId(1, 1), result, isDuplicate);
+    return contention.holdsWinner(rewrite(key), outcome, () -> released.add("winner"));
   }
 
   private void beginStorm() {
@@ -54,6 +64,18 @@ class ContentionTest {
 
     assertThat(released).containsExactly("loser", "loser", "winner");
     assertThat(win("hot")).as("once the line is gone").isFalse();
+  }
+
+  @Test
+  void theKeyIsNotedForEachWinnerThatRanAndIsHeld() {
+    beginStorm();
+    win("calm");
+    win("hot", new Result.Returned(Bytes.EMPTY), true);
+    win("hot", Result.CANCELLED, false);
+    assertThat(turns).isEmpty();
+
+    win("hot");
+    assertThat(turns).containsExactly("t hot");
   }
 
   @Test

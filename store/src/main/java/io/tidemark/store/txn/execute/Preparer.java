@@ -17,6 +17,7 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
 import io.tidemark.store.Catalogs;
 import io.tidemark.store.Snapshot;
+import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Envelope;
 import io.tidemark.store.data.RequestKeys;
@@ -301,6 +302,16 @@ public final class Preparer {
       throw failures.refusal(request, context, e);
     } finally {
       var _ = context.finish();
+    }
+  }
+
+  /**
+   * Counts a client transaction that wrote this key, and waits its turn at it, as a loser there.
+   */
+  public void noteTurn(String table, Bytes key) {
+    if (monitor != null) {
+      var plain = new StoredTable(Table.of(table, Table.Layout.LARGE));
+      monitor.hotKeys().lost(plain.key(key), "commit");
     }
   }
 
