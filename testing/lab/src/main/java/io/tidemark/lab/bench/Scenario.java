@@ -8,7 +8,6 @@ import io.tidemark.lab.load.Placement;
 import io.tidemark.lab.load.drive.Schedule;
 import io.tidemark.lab.load.report.Report;
 import io.tidemark.lab.load.traffic.Traffic;
-import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -19,7 +18,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -127,7 +125,7 @@ abstract class Scenario implements Callable<Integer> {
   }
 
   private static Set<String> answering(Load load) {
-    return load.statuses().stream().map(NodeStatus::getNode).collect(Collectors.toSet());
+    return Set.copyOf(load.nodesThatAreUp());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidemark.lab.load;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Nodes;
 import io.tidemark.api.TxId;
@@ -23,6 +24,7 @@ import io.tidemark.lab.load.traffic.Order;
 import io.tidemark.lab.load.traffic.Texts;
 import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.StatusRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -30,11 +32,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +63,7 @@ public final class Load implements AutoCloseable {
   public static final String NOTES_TABLE = "bench.notes";
 
   private static final Duration DIGEST_PATIENCE = Duration.ofMinutes(30);
+  private static final Duration SLOW_NODE_PATIENCE = Duration.ofSeconds(30);
 
   private final ClusterFile cluster;
   private final Generator.Shared shared;
@@ -212,8 +217,7 @@ public final class Load implements AutoCloseable {
   public int compareReplicas() {
     TxId version = admin.version(View.LINEARIZABLE);
     Map<String, CompletableFuture<Admin.Digest>> asked = new LinkedHashMap<>();
-    for (NodeStatus status : statuses()) {
-      String node = status.getNode();
+    for (String node : nodesThatAreUp()) {
       asked.put(node, admin.admin().digestAsync(node, version, DIGEST_PATIENCE));
     }
     Map<String, Admin.Digest> digests = new LinkedHashMap<>();
@@ -229,6 +233,25 @@ public final class Load implements AutoCloseable {
       violations.add("the replicas disagree: " + digests);
     }
     return digests.size();
+  }
+
+  /** Unlike {@link #statuses}, it waits for a node that is only slow. */
+  public List<String> nodesThatAreUp() {
+    return cluster.names().stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                cluster.names().size(), node -> Optional.of(node).filter(this::isUp)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private boolean isUp(String node) {
+    try {
+      var _ = nodes.stub(node, SLOW_NODE_PATIENCE).getStatus(StatusRequest.getDefaultInstance());
+      return true;
+    } catch (StatusRuntimeException _) {
+      return false;
+    }
   }
 
   /** Scans the books at one version, counting the rows as it goes. */
@@ -259,7 +282,7 @@ public final class Load implements AutoCloseable {
     revisions.check(violations::add);
   }
 
-  /** What each node that is up says about itself. */
+  /** What each node that answers within a second says about itself. */
   public Collection<NodeStatus> statuses() {
     return nodes.statuses(cluster.names()).values();
   }
