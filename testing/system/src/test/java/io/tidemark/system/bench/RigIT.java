@@ -7,7 +7,9 @@ import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.cli.Main;
+import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.lab.bench.rig.Layout;
+import io.tidemark.lab.cluster.ClusterOptions;
 import io.tidemark.lab.cluster.Cores;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -26,7 +28,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RigIT {
   private static final String SMALL =
       " --voters 4 --banks 12 --accounts 600 --connections 70 --warm-up 0 --json"
-          + " --node-heap-mb 512 --node-memory-mb 256 --node-jvm-option=-XX:TieredStopAtLevel=1";
+          + " --node-heap-mb 512 --node-memory-mb 256 --node-jvm-option=-XX:TieredStopAtLevel=1"
+          // On one shared core, the leader would otherwise lose its place to the measured follower.
+          + " --node-jvm-option=-D%s=%d"
+              .formatted(ConsensusSettings.LEASE_PROPERTY, ClusterOptions.PATIENT_LEASE.toMillis());
 
   private final StringWriter out = new StringWriter();
   private final StringWriter err = new StringWriter();

@@ -61,13 +61,17 @@ class DemoIT {
     var shell = new Shell(folder);
     try (Shell.Job demo =
         shell.start(
-            "tidemark demo --nodes 3 --accounts 200 --rate 100 --base-port " + Ports.find(9))) {
+            Shell.PATIENTLY
+                + "tidemark demo --nodes 3 --accounts 200 --rate 100 --base-port "
+                + Ports.find(9))) {
       demo.awaitOutput("Committed/s");
       shell.ok("tidemark ledger audit");
-      String url = ClusterFile.read(folder.resolve(".demo")).node("east-1").operations() + "/livez";
-      shell.ok("curl -sf " + url);
+      ClusterFile cluster = ClusterFile.read(folder.resolve(".demo"));
+      shell.ok("curl -sf " + cluster.node("east-1").operations() + "/livez");
       demo.process().destroyForcibly();
-      shell.eventually("curl -sS " + url, "curl: (7)");
+      for (var node : cluster.nodes()) {
+        shell.eventually("curl -sS " + node.operations() + "/livez", "curl: (7)");
+      }
     }
   }
 

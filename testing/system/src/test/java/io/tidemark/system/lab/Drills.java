@@ -28,6 +28,7 @@ final class Drills {
 
   static JsonNode verdict(Shell.Result result) throws IOException {
     JsonNode report = Json.MAPPER.readTree(result.succeeded().lines().toList().getLast());
+    System.out.println(report); // It shows by what margin a run reached its case.
     assertThat(report.at("/violations").asInt(-1)).isZero();
     assertThat(report.at("/record/issued").asInt()).isPositive();
     assertThat(report.at("/replicas_compared").asInt()).isEqualTo(report.at("/voters").asInt());

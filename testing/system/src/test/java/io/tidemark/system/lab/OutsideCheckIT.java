@@ -32,6 +32,9 @@ class OutsideCheckIT {
           "env PYTHONPATH=%s python3 -B -m verify run .demo/cluster.json --record %s --seconds 70 --rounds 3 --digest --backups --faults cut-leader cut-and-pause wipe --excuse %s %s"
               .formatted(
                   Path.of("../..").toAbsolutePath(), RECORD.toAbsolutePath(), RARE, LEFT_OUT));
+      // The nodes of a killed demo would still write to the folder while it is deleted.
+      demo.process().destroy();
+      demo.finish();
     }
   }
 }

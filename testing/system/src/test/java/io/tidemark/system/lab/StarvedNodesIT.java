@@ -46,9 +46,11 @@ class StarvedNodesIT {
         shell.ok("tidemark fault " + end);
       }
       shell.ok("tidemark fault starve west-1");
-      String url = ClusterFile.read(folder.resolve(".demo")).node("west-1").operations() + "/livez";
+      ClusterFile cluster = ClusterFile.read(folder.resolve(".demo"));
       demo.process().destroyForcibly();
-      shell.eventually("curl -sS --max-time 5 " + url, "curl: (7)");
+      for (var node : cluster.nodes()) {
+        shell.eventually("curl -sS --max-time 5 " + node.operations() + "/livez", "curl: (7)");
+      }
     }
   }
 }

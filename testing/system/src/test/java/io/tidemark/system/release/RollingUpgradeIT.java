@@ -101,8 +101,8 @@ class RollingUpgradeIT {
           cluster.run(tidemark, "ledger audit --full");
         }
         cluster.run(CURRENT, "archive sync");
-        assertThat(cluster.nodes().statuses(ALL).values())
-            .hasSize(3)
+        assertThat(ALL)
+            .map(cluster.nodes()::awaitStatus)
             .allSatisfy(status -> assertThat(status.getArchive().getProblem()).isEmpty());
 
         TakeOver.acceptingLosses(shell, prepareRestore(CURRENT, "restored"));

@@ -36,6 +36,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -180,7 +181,14 @@ class SlownessIT {
     JsonNode story = run("explain", "--json", "--bank=alder", "slow").json();
     assertThat(story.path("outcome").asText()).isEqualTo("committed");
     assertThat(story.path("txid").asText()).isEqualTo(paid.id().toString());
-    assertThat(story.at("/attempts/0/stages/commit_ms").asDouble()).isGreaterThan(300);
+    // The client may have sent it to a second node too, which then waited only for the rest.
+    JsonNode longest =
+        story
+            .path("attempts")
+            .valueStream()
+            .max(Comparator.comparingDouble(each -> each.path("wait_ms").asDouble()))
+            .orElseThrow();
+    assertThat(longest.at("/stages/commit_ms").asDouble()).isGreaterThan(300);
     assertThat(story.path("waited_for").valueStream().map(JsonNode::asText))
         .isNotEmpty()
         .isSubsetOf(followers);
@@ -204,14 +212,14 @@ class SlownessIT {
     assertExplains(3, "Refused: FORBIDDEN", "--as=alder", "--bank=alder", "theft");
     assertExplains(4, "Cancelled", "--bank=alder", "never");
     assertExplains(3, "has not run", "--bank=birch", "poor");
-    assertThat(run("explain", "1.999999999").exit).isEqualTo(3);
+    assertThat(run("explain", declined.id().term() + ".999999999").exit).isEqualTo(3);
     assertThat(run("explain", "poor").exit).isEqualTo(2);
   }
 
   @Test
   void explainNamesThoseForWhomAPendingWriteWaits() throws IOException {
     for (String follower : followers) {
-      disk(follower).slow(Duration.ofSeconds(4));
+      disk(follower).slow(PATIENCE); // Until it is mended, so the write stays Pending.
     }
     TxHandle write = alder.submit(pay("alder", 1));
 
