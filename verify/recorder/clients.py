@@ -39,6 +39,11 @@ class Client:
         self._here.write(self._workload.any_write(), random.choice(["pending"] * 3 + ["committed"]))
         self._here.read(self._workload.any_read() | {"view": "current"})
 
+    def keep_reading_back(self) -> None:
+        """Never waits for a commit, so it is at work while a cut-off leader's lease runs out."""
+        self._here.write(self._workload.simple_write(), "pending")
+        self._here.read(self._workload.any_read() | {"view": "current"})
+
     def write_committed(self) -> None:
         self._here.write(self._workload.any_write(), "committed")
 
@@ -249,6 +254,7 @@ def next_page(page: Op) -> Json:
 KINDS: list[tuple[Callable[[Client], None], int]] = [
     (Client.write_pending, 2),
     (Client.write_and_read_back, 2),
+    (Client.keep_reading_back, 1),
     (Client.write_committed, 2),
     (Client.duplicate, 3),
     (Client.write_many, 10),
