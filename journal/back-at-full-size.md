@@ -85,7 +85,7 @@ The flush is the slowest stage of catching up, at about 3.5 µs a transaction on
 
 **The rule:** a node is *catching up* while it turns clients away, and its own log has over 200,000 commits that its engine lacks. The survey then rests, and the tree is dropped.
 
-- The count is of the node's own log, and not of the leader's. If the link is the limit, the cores are free, and nothing waits.
+- The count is of the node's own log, and not of the leader's. If the link is the limit, the cores are free, and nothing waits. That was a wrong guess, and it [now goes by the leader's](an-empty-replica.md#what-the-cache-waits-for).
 - A node that serves puts nothing off. Otherwise a long overload would stop its receipts.
 - The tree's work is saved, and not only put off. It goes on from the stretches that a majority has signed meanwhile.
 - A lower priority for the survey was not tried, as it would hold those locks for longer.

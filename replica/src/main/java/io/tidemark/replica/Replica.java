@@ -398,6 +398,18 @@ public final class Replica {
     }
 
     @Override
+    public void checkpointPreferred(String leader, long throughSeqno, long lackedBytes) {
+      if (!environment.needsRepair()) {
+        environment.checkpointPreferred(leader, throughSeqno, lackedBytes);
+      }
+    }
+
+    @Override
+    public boolean isPreferredCheckpointComing() {
+      return environment.isPreferredCheckpointComing();
+    }
+
+    @Override
     public Instant date() {
       return environment.wallClock().instant();
     }

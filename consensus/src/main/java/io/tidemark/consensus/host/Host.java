@@ -61,6 +61,17 @@ public interface Host {
    */
   void checkpointNeeded(String source, long throughSeqno);
 
+  /**
+   * This node lacks nearly all of the leader's log, about {@code lackedBytes}. The entries are
+   * coming, but such a checkpoint would be quicker, if one can be had. Repeated likewise.
+   */
+  default void checkpointPreferred(String leader, long throughSeqno, long lackedBytes) {}
+
+  /** Whether that checkpoint is arriving at this moment, or being installed. */
+  default boolean isPreferredCheckpointComing() {
+    return false;
+  }
+
   /** What this machine's wall clock shows. */
   Instant date();
 

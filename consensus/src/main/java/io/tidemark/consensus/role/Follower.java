@@ -22,6 +22,7 @@ import io.tidemark.consensus.message.Message.Heartbeat;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.replication.CheckpointNeed;
 import io.tidemark.consensus.replication.EarlyEntries;
+import io.tidemark.consensus.replication.LongReplay;
 import io.tidemark.consensus.replication.PeerRepair;
 import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
@@ -53,6 +54,7 @@ public final class Follower implements RaftRole {
   private final EarlyEntries early;
   private final PeerRepair peerRepair;
   private final CheckpointNeed checkpoint;
+  private final LongReplay longReplay;
   private final LagTimer commitLag;
 
   private boolean aligned;
@@ -96,6 +98,7 @@ public final class Follower implements RaftRole {
     early = new EarlyEntries(settings.inFlightBytes());
     peerRepair = new PeerRepair(settings, state, log, early, roster, host, now);
     checkpoint = new CheckpointNeed(settings, log, host);
+    longReplay = new LongReplay(settings, state, log, host);
     commitLag = new LagTimer(timing.heartbeat());
     aligned =
         log.last().term() == state.term() && !log.terms().isOtherElection(state.term(), termHash);
@@ -152,6 +155,7 @@ public final class Follower implements RaftRole {
     }
     if (aligned) {
       givenUp = false;
+      longReplay.check(leader, heartbeat.committed(), now);
       appendWhatFollows();
       commitLag.update(log.committed().seqno(), log.last().seqno(), now);
       backlogged = commitLag.behindFor(now) > timing.backlog();
@@ -199,13 +203,14 @@ public final class Follower implements RaftRole {
       return;
     }
     // One leader's flow control keeps below this; a series of leaders and a stalled disk would not.
-    while (log.unsyncedBytes() < 2L * settings.inFlightBytes()) {
+    while (!longReplay.isPutOff() && log.unsyncedBytes() < 2L * settings.inFlightBytes()) {
       LogEntry next = early.takeAfter(log.last().seqno());
       if (next == null) {
         break;
       }
       state.boots().hear(next);
       log.append(next);
+      longReplay.onAppended(next);
     }
     log.commit(Math.min(leaderCommitted, log.last().seqno()));
   }
@@ -255,7 +260,9 @@ public final class Follower implements RaftRole {
     ackedLast = log.last().seqno();
     nothingNewAt = now;
     ackedAt = now;
-    List<Gap> gaps = aligned ? early.gapsAfter(log.last().seqno()) : List.of();
+    // The leader repeats nothing to a follower that is not aligned, and soon sends it no more.
+    boolean takesEntries = aligned && !longReplay.isPutOff();
+    List<Gap> gaps = takesEntries ? early.gapsAfter(log.last().seqno()) : List.of();
     host.send(
         leader,
         new Ack(
@@ -264,7 +271,7 @@ public final class Follower implements RaftRole {
             round,
             now,
             state.confirmed(),
-            aligned,
+            takesEntries,
             log.last(),
             durable,
             health.applied(),
@@ -314,6 +321,9 @@ public final class Follower implements RaftRole {
 
     if (checkpoint.needed()) {
       return "a checkpoint, because the leader has trimmed the entries that it lacks";
+    }
+    if (longReplay.isPutOff()) {
+      return "a checkpoint, which is quicker than the leader's long log";
     }
     return state.confirmed() ? null : "its boot entry to be committed and to reach its disk";
   }

@@ -61,6 +61,10 @@ public interface Environment {
 
   void checkpointNeeded(String source, long throughSeqno);
 
+  void checkpointPreferred(String leader, long throughSeqno, long lackedBytes);
+
+  boolean isPreferredCheckpointComing();
+
   void note(String event);
 
   /** Runs {@code work} on a thread that may wait for the disk, then {@code then} on the core's. */

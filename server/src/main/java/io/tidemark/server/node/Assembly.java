@@ -410,8 +410,8 @@ final class Assembly implements AutoCloseable {
                 revocations,
                 core,
                 proposing,
-                (leader, through) -> transfers.checkpointNeeded(leader, through, repair),
-                repair::obstacle,
+                transfers,
+                repair,
                 archive::evidence,
                 placing::preference,
                 onFailure));

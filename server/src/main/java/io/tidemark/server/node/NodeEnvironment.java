@@ -26,6 +26,7 @@ import io.tidemark.server.peer.ConsensusLanes;
 import io.tidemark.server.peer.Messages;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.peer.Topic;
+import io.tidemark.server.transfer.Transfers;
 import io.tidemark.store.os.Scheduler;
 import io.tidemark.wire.v1.Peer;
 import java.time.Duration;
@@ -42,7 +43,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,8 +71,8 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   private final Revocations revocations;
   private final CoreThread core;
   private final Proposing proposing;
-  private final ObjLongConsumer<String> onCheckpointNeeded;
-  private final Supplier<Optional<RepairObstacle>> repairObstacle;
+  private final Transfers transfers;
+  private final Repair repair;
   private final Supplier<ArchiveEvidence> archive;
 
   private final ConsensusLanes lanes;
@@ -92,8 +92,8 @@ final class NodeEnvironment implements Environment, AutoCloseable {
       Revocations revocations,
       CoreThread core,
       Proposing proposing,
-      ObjLongConsumer<String> onCheckpointNeeded,
-      Supplier<Optional<RepairObstacle>> repairObstacle,
+      Transfers transfers,
+      Repair repair,
       Supplier<ArchiveEvidence> archive,
       Supplier<LeadPreference> leadPreference,
       Consumer<Throwable> onFailure) {
@@ -106,8 +106,8 @@ final class NodeEnvironment implements Environment, AutoCloseable {
     this.proposing = proposing;
     this.archive = archive;
 
-    this.onCheckpointNeeded = onCheckpointNeeded;
-    this.repairObstacle = repairObstacle;
+    this.transfers = transfers;
+    this.repair = repair;
     readAheads =
         new ThreadPoolExecutor(
             0,
@@ -253,7 +253,7 @@ final class NodeEnvironment implements Environment, AutoCloseable {
 
   @Override
   public Optional<RepairObstacle> repairObstacle() {
-    return repairObstacle.get();
+    return repair.obstacle();
   }
 
   @Override
@@ -278,7 +278,17 @@ final class NodeEnvironment implements Environment, AutoCloseable {
 
   @Override
   public void checkpointNeeded(String source, long throughSeqno) {
-    onCheckpointNeeded.accept(source, throughSeqno);
+    transfers.checkpointNeeded(source, throughSeqno, repair);
+  }
+
+  @Override
+  public void checkpointPreferred(String leader, long throughSeqno, long lackedBytes) {
+    transfers.checkpointPreferred(leader, throughSeqno, lackedBytes, repair);
+  }
+
+  @Override
+  public boolean isPreferredCheckpointComing() {
+    return transfers.isPreferredCheckpointComing();
   }
 
   @Override

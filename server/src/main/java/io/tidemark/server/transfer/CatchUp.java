@@ -39,6 +39,12 @@ final class CatchUp {
     active = true;
   }
 
+  /** Call it once a copy is given up. The next steps ask that nothing be kept for that. */
+  synchronized void release() {
+    heldSeqno = TransferCall.Hold.NOTHING;
+    repeatUntilNanos = System.nanoTime() + REPEAT.toNanos();
+  }
+
   /** Call it every second or so. It waits for no peer. */
   synchronized void step(long ownSeqno) {
     if (active) {

@@ -38,6 +38,7 @@ final class Fetcher {
   private static final double SECONDS_FOR_A_REPLAYED_TRANSACTION = 6e-6;
 
   private static final Duration HOLD_EVERY = Duration.ofSeconds(2);
+  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
   private static final long REPORT_EVERY_BYTES = 4L << 30;
 
   /** Each attempt makes a peer flush its engine. */
@@ -73,6 +74,11 @@ final class Fetcher {
 
   /** The log's source has trimmed through here, so an earlier checkpoint is of no use. */
   private volatile long neededSeqno;
+
+  /** Null unless the checkpoint that is being fetched could be done without. */
+  private volatile @Nullable OptionalCopy optional;
+
+  private volatile boolean hasTriedOptionalCopy;
 
   Fetcher(Folders folders, Neighbours neighbours, CatchUp catchUp, BooleanSupplier isAnyPeerAway) {
     this.isAnyPeerAway = isAnyPeerAway;
@@ -120,6 +126,56 @@ final class Fetcher {
     }
     attempt(leader, throughSeqno, installer);
     attemptEndedNanos = System.nanoTime();
+  }
+
+  /** Fetches a peer's copy in place of the leader's log, or else leaves nothing of it behind. */
+  void tryOptionalCopy(
+      String leader, long throughSeqno, long lackedBytes, Transfers.Installer installer)
+      throws InterruptedException {
+    hasTriedOptionalCopy = true;
+    if (installedSeqno >= 0 || !OptionalCopy.pays(installer.stateBytes(), lackedBytes)) {
+      return;
+    }
+    LOG.info("This node lacks a long log, and asks for a checkpoint in its place");
+    var copy = new OptionalCopy(leader, System::nanoTime);
+    race = null;
+    optional = copy;
+    try {
+      attempt(leader, throughSeqno, installer);
+      while (installedSeqno < 0 && copy.mayTryAgain() && (race == null || !race.isLost())) {
+        Thread.sleep(BETWEEN_TRIES);
+        attempt(leader, throughSeqno, installer);
+      }
+    } finally {
+      optional = null;
+      race = null;
+    }
+    // If the log has been trimmed meanwhile, the next attempt goes on with these files.
+    if (installedSeqno < 0 && neededSeqno == 0) {
+      LOG.info("No checkpoint came, so this node goes on with the leader's log");
+      abandon();
+    }
+  }
+
+  boolean hasTriedOptionalCopy() {
+    return hasTriedOptionalCopy;
+  }
+
+  /** Any thread. */
+  boolean isOptionalCopyMoving() {
+    OptionalCopy copy = optional;
+    return copy != null && copy.isMoving();
+  }
+
+  private void abandon() {
+    for (String peer : neighbours.names()) {
+      var _ = neighbours.ask(peer, new TransferCall.Done());
+    }
+    Incoming.discard(folders);
+    unfinished = null;
+    unfinishedSource = null;
+    failures.clear();
+    catchUp.release();
   }
 
   private Race newRace(long throughSeqno, Transfers.Installer installer) {
@@ -248,6 +304,14 @@ final class Fetcher {
     unfinished = incoming;
     long sharedBytes = shareRecord(incoming);
     long shortfall = incoming.shortfallBytes(installer.reserveBytes());
+    OptionalCopy copy = optional;
+    if (copy != null && shortfall > 0) {
+      copy.ruleOut();
+      throw new IOException("it needs %d more bytes of disk".formatted(shortfall));
+    }
+    if (copy != null && race == null) {
+      race = copy.raceFor(manifest.totalBytes());
+    }
     if (shortfall > 0 && shortfall <= installer.spareBytes() - sharedBytes) {
       LOG.info(
           "There is no room for the checkpoint from {}. Checking it before making some", source);
@@ -266,6 +330,9 @@ final class Fetcher {
         incoming.missingBytes(),
         manifest.totalBytes());
     download(source, incoming.storing());
+    if (copy != null) {
+      copy.onInstall();
+    }
 
     var _ = neighbours.ask(source, new TransferCall.Done());
     // An install may wait for a stalled disk for longer than a hold lasts.
@@ -323,10 +390,15 @@ final class Fetcher {
     Thread.sleep(race == null ? WAIT_FOR_ROOM : Comparators.min(WAIT_FOR_ROOM, race.patience()));
   }
 
+  private void hold(long seqno) {
+    OptionalCopy copy = optional;
+    neighbours.hold(member -> copy == null ? seqno : copy.holdOn(member, seqno));
+  }
+
   private void holdUntilInterrupted(long seqno) {
     try {
       while (true) {
-        neighbours.hold(seqno);
+        hold(seqno);
         Thread.sleep(HOLD_EVERY);
       }
     } catch (InterruptedException _) {
@@ -373,9 +445,13 @@ final class Fetcher {
         LOG.info("Fetched {} of {} bytes from {}", doneBytes, totalBytes, source);
       }
       failures.remove(source);
+      OptionalCopy copy = optional;
+      if (copy != null) {
+        copy.onChunk();
+      }
       if (System.nanoTime() - holdDueNanos >= 0) {
         holdDueNanos = System.nanoTime() + HOLD_EVERY.toNanos();
-        neighbours.hold(manifest.position().seqno());
+        hold(manifest.position().seqno());
       }
     }
     unfinishedSource = null;
@@ -385,7 +461,7 @@ final class Fetcher {
     if (race != null) {
       race.noteLeft(leftBytes);
       if (race.isLost()) {
-        throw new IOException("at its pace so far, a replay from the archive would be quicker");
+        throw new IOException("at its pace so far, a replay of the log would be quicker");
       }
     }
   }

@@ -22,6 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** The other members, as a replica that is catching up deals with them. */
@@ -63,8 +64,14 @@ final class Neighbours {
 
   /** Asks everyone to keep the log after {@code seqno}, since any of them may lead by then. */
   void hold(long seqno) {
+    hold(_ -> seqno);
+  }
+
+  /** The same, with a sequence number for each member's name. */
+  void hold(ToLongFunction<String> seqnos) {
     for (NodeConfig.Member member : config.get().peers()) {
-      var _ = calls.call(member.name(), new TransferCall.Hold(seqno).encode(), BRIEF_DEADLINE);
+      var hold = new TransferCall.Hold(seqnos.applyAsLong(member.name()));
+      var _ = calls.call(member.name(), hold.encode(), BRIEF_DEADLINE);
     }
   }
 

@@ -79,7 +79,7 @@ final class TransferSource {
         if (checkpoint == null || checkpoint.manifest().id() != id) {
           throw new IOException("that checkpoint is no longer kept");
         }
-        hold(peer, checkpoint.manifest().position().seqno());
+        renewHold(peer, checkpoint.manifest().position().seqno());
         if (committing) {
           awaitTurn(chunk.dataBytes(checkpoint.manifest()));
         }
@@ -160,6 +160,14 @@ final class TransferSource {
 
   private void hold(String peer, long seqno) {
     holds.put(peer, new Hold(seqno, System.nanoTime()));
+  }
+
+  /** Keeps the log after {@code seqno}, and whatever more the peer has asked for. */
+  private void renewHold(String peer, long seqno) {
+    holds.merge(
+        peer,
+        new Hold(seqno, System.nanoTime()),
+        (old, fresh) -> new Hold(Math.min(old.seqno(), seqno), fresh.renewedNanos()));
   }
 
   /** Drops what has lapsed, and says how much of the log the rest still needs. */

@@ -99,6 +99,10 @@ public final class Transfers implements AutoCloseable {
     default void noPeerCanHelp() throws InterruptedException {}
   }
 
+  private interface Fetch {
+    void run() throws InterruptedException;
+  }
+
   // As many threads as requests in flight, which each peer bounds.
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("transfer-", 1).daemon().factory());
@@ -170,15 +174,31 @@ public final class Transfers implements AutoCloseable {
    */
   public void checkpointNeeded(String leader, long throughSeqno, Installer installer) {
     fetcher.need(throughSeqno);
-    begin(false, leader, throughSeqno, installer);
+    begin(() -> fetcher.catchUp(leader, throughSeqno, installer));
   }
 
   /**
-   * Likewise, to replace a damaged state, which may have come that far itself. If all others are
-   * damaged too, it puts one together from them.
+   * Likewise, in place of about {@code lackedBytes} of log that the leader could send. It is tried
+   * only once, and whatever goes wrong leaves the node to that log.
+   */
+  public void checkpointPreferred(
+      String leader, long throughSeqno, long lackedBytes, Installer installer) {
+    if (!fetcher.hasTriedOptionalCopy()) {
+      begin(() -> fetcher.tryOptionalCopy(leader, throughSeqno, lackedBytes, installer));
+    }
+  }
+
+  /** Whether that checkpoint is arriving at this moment, or being installed. */
+  public boolean isPreferredCheckpointComing() {
+    return fetcher.isOptionalCopyMoving();
+  }
+
+  /**
+   * Starts fetching a checkpoint to replace a damaged state, which may have come that far itself.
+   * If all others are damaged too, it puts one together from them.
    */
   public void copyNeeded(String leader, long throughSeqno, Installer installer) {
-    begin(true, leader, throughSeqno, installer);
+    begin(() -> repair(leader, throughSeqno, installer));
   }
 
   /** The copies of a file of the record that the peers which answer may have, the nearest first. */
@@ -192,18 +212,14 @@ public final class Transfers implements AutoCloseable {
     return fetching.get();
   }
 
-  private void begin(boolean isRepair, String leader, long throughSeqno, Installer installer) {
+  private void begin(Fetch fetch) {
     if (threads.isShutdown() || !fetching.compareAndSet(false, true)) {
       return;
     }
     threads.execute(
         () -> {
           try {
-            if (isRepair) {
-              repair(leader, throughSeqno, installer);
-            } else {
-              fetcher.catchUp(leader, throughSeqno, installer);
-            }
+            fetch.run();
           } catch (InterruptedException stopping) {
             Thread.currentThread().interrupt();
           } finally {

@@ -620,6 +620,105 @@ class TransfersTest {
     await("the hold ends", () -> source.sweep(System.nanoTime()) == Long.MAX_VALUE);
   }
 
+  @Test
+  void aPreferredCheckpointHoldsUpTheLogOnlyWhileItComesAndTheLeaderKeepsAllOfThat()
+      throws IOException {
+    Member leader = start("e1", machine("e1").commit(2, 20));
+    start("w1", machine("w1").commit(2, 15));
+    Member behind = startBehind("e1", "w1");
+    var wasComing = new AtomicBoolean();
+
+    behind.transfers.checkpointPreferred(
+        "e1",
+        10,
+        1L << 30,
+        (folder, position) -> {
+          await("the leader holds its whole log", () -> leader.transfers.logNeededAfter() == 0);
+          wasComing.set(behind.transfers.isPreferredCheckpointComing());
+          into(behind).install(folder, position);
+        });
+    await("the fetch ends", () -> !behind.transfers.isFetching());
+
+    assertThat(installed).isDone();
+    assertThat(wasComing).isTrue();
+    assertThat(behind.transfers.isPreferredCheckpointComing()).isFalse();
+  }
+
+  @Test
+  void readingACheckpointDoesNotShortenTheHoldThatItsTakerHasAskedFor() throws IOException {
+    TransferSource source = sourceOn(machine("e1").commit(1, 3));
+    var manifest = Manifest.decode(source.serve("w2", new TransferCall.Offer(0)));
+    source.serve("w2", new TransferCall.Hold(0));
+
+    source.serve("w2", new TransferCall.Read(manifest.id(), new Chunk(0, 0)));
+
+    assertThat(source.sweep(System.nanoTime())).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPreferredCheckpointThatLacksRoomOrFailsLeavesNothingAndIsNotAskedForAgain(boolean isHuge)
+      throws IOException {
+    Machine giver = machine("e1").commit(1, 3);
+    TransferSource source = sourceOn(giver);
+    var huge = List.of(new StateFile("huge", 1L << 60, 0));
+    byte[] hugeOffer = new Manifest(1, giver.log.reader().positionAt(3), huge).encode();
+    var offers = new AtomicInteger();
+    var wasComing = new AtomicBoolean();
+    Member behind = startBehind();
+    answerAs(
+        "e1",
+        request -> {
+          wasComing.compareAndSet(false, behind.transfers.isPreferredCheckpointComing());
+          if (request instanceof TransferCall.Read) {
+            throw new IOException("not now");
+          }
+          byte[] answer = source.serve("w2", request);
+          offers.addAndGet(request instanceof TransferCall.Offer ? 1 : 0);
+          return isHuge && request instanceof TransferCall.Offer ? hugeOffer : answer;
+        });
+    await("e1 is connected", () -> behind.peers.isConnected("e1", Lane.CALLS));
+
+    behind.transfers.checkpointPreferred("e1", 2, 1L << 30, into(behind));
+    await("it gives up", () -> !behind.transfers.isFetching());
+    behind.transfers.checkpointPreferred("e1", 2, 1L << 30, into(behind));
+
+    assertThat(behind.transfers.isFetching()).isFalse();
+    assertThat(offers).hasValueBetween(1, isHuge ? 1 : 5);
+    assertThat(wasComing).isFalse();
+    assertThat(Incoming.manifestIn(new Folders(behind.machine.data.path()))).isEmpty();
+    await(
+        "the hold ends",
+        () ->
+            behind.transfers.logNeededAfter() > 0
+                && source.sweep(System.nanoTime()) == Long.MAX_VALUE);
+  }
+
+  @Test
+  void aNodeWithALargeStatePrefersNoCheckpoint() throws IOException {
+    start("e1", machine("e1").commit(2, 20));
+    Member behind = startBehind("e1");
+
+    behind.transfers.checkpointPreferred(
+        "e1",
+        10,
+        1L << 30,
+        new Transfers.Installer() {
+          @Override
+          public void install(Path folder, LogPosition position) {
+            installed.complete(position);
+          }
+
+          @Override
+          public long stateBytes() {
+            return 8L << 30;
+          }
+        });
+    await("it has decided", () -> !behind.transfers.isFetching());
+
+    assertThat(installed).isNotDone();
+  }
+
   private interface Answers {
     byte[] to(TransferCall request) throws IOException;
   }

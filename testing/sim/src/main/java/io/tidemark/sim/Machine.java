@@ -39,6 +39,9 @@ final class Machine {
   /** All that a machine has besides its process, as when it stands by or is in a snapshot. */
   record Image(Folder folder, @Nullable WitnessState witness, long clockOffset, long clock) {}
 
+  /** How a checkpoint fares that its node asks for in place of a long log. */
+  record PreferredCopy(long nanos, boolean arrives) {}
+
   private static final double MAX_DRIFT = 0.01;
 
   private final Cluster cluster;
@@ -58,6 +61,7 @@ final class Machine {
   private @Nullable WitnessState witness;
   private Logbook logbook = blankLogbook();
   private @Nullable Node node;
+  private @Nullable PreferredCopy preferredCopy;
   private @Nullable Library jars;
   private @Nullable WitnessState outdatedWitness;
   private long syncNanos;
@@ -477,6 +481,15 @@ final class Machine {
 
   boolean hasQuickDisk() {
     return quickDisk;
+  }
+
+  /** Without one, no peer gives a checkpoint unless it is needed. */
+  void setPreferredCopy(@Nullable PreferredCopy copy) {
+    preferredCopy = copy;
+  }
+
+  @Nullable PreferredCopy preferredCopy() {
+    return preferredCopy;
   }
 
   /** Makes each read of the log take this much longer. */

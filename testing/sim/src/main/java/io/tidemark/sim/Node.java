@@ -422,6 +422,16 @@ final class Node implements Core {
     }
 
     @Override
+    public void checkpointPreferred(String leader, long throughSeqno, long lackedBytes) {
+      storage.preferCheckpoint(leader, throughSeqno);
+    }
+
+    @Override
+    public boolean isPreferredCheckpointComing() {
+      return storage.isPreferredCheckpointComing();
+    }
+
+    @Override
     public InstantSource wallClock() {
       return machine::wallClock;
     }

@@ -47,6 +47,8 @@ final class Storage {
   private boolean writing;
   private boolean fetching;
   private boolean replacing;
+  private boolean hasPreferredCheckpoint;
+  private boolean isFetchOptional;
 
   Storage(Cluster cluster, Machine machine, Node node) {
     this.cluster = cluster;
@@ -243,7 +245,30 @@ final class Storage {
     node.later(world.millis(50, 400), this::drain);
   }
 
+  /** As on a real node, it is tried only once. */
+  void preferCheckpoint(String leader, long throughSeqno) {
+    world.tally().count("checkpoint preferred");
+    Machine.PreferredCopy copy = machine.preferredCopy();
+    if (copy == null || hasPreferredCheckpoint || fetching) {
+      return;
+    }
+    hasPreferredCheckpoint = true;
+    fetch(
+        leader,
+        throughSeqno,
+        install -> node.later(copy.nanos(), copy.arrives() ? install : () -> fetching = false));
+    isFetchOptional = fetching;
+  }
+
+  boolean isPreferredCheckpointComing() {
+    return fetching && isFetchOptional;
+  }
+
   void fetchCheckpoint(String followed, long throughSeqno) {
+    fetch(followed, throughSeqno, install -> node.later(world.millis(10, 600), install));
+  }
+
+  private void fetch(String followed, long throughSeqno, Executor onArrival) {
     List<Storage> sources =
         cluster.nodes().stream()
             .filter(other -> !other.equals(node) && !other.paused())
@@ -269,7 +294,8 @@ final class Storage {
     }
     List<TxBatch> state = source.engine().durableBatches();
     fetching = true;
-    node.later(world.millis(10, 600), () -> install(state, position));
+    isFetchOptional = false;
+    onArrival.execute(() -> install(state, position));
   }
 
   /** As a real node does, it starts again on the copy, and replays its log from there. */
