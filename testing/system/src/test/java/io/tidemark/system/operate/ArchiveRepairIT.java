@@ -124,20 +124,21 @@ class ArchiveRepairIT {
       var shell = new Shell(folder);
       String node = cluster.file().names().getFirst();
       notes.outgrowTheLogOf(List.of(node), ROWS);
+      // A first copy that came later would have the next rows, and so need none of the log.
+      shell.eventually("cat " + cluster.process(node).log(), "Archived the state at");
       notes.write(ROWS, ROWS + 2);
       shell.ok("tidemark archive sync --dir c --wait 200");
       cluster.process(node).stop();
       flipABitOf(valueFiles(notes, node).getFirst());
+      Map<Path, Integer> lately = placesInTheLog(notes, node, ROWS);
       cluster.start(List.of(node));
-      Bytes lately = Notes.noise(ROWS).slice(0, 32);
-      for (Path segment : notes.files(node, "log", ".seg")) {
-        int at = indexOf(Files.readAllBytes(segment), lately.array());
-        if (at >= 0) {
-          flipABitOf(segment, at);
-        }
-      }
+      shell.ok("tidemark archive sync --dir c --wait 200"); // It has then read what it needs.
+      flipBitsAt(lately);
 
-      var _ = shell.run("tidemark compare --dir c --timeout 5");
+      shell.eventually(
+          "sh -c 'tidemark compare --dir c --timeout 5; cat %s'"
+              .formatted(cluster.process(node).log()),
+          "A read has met damage");
 
       shell.eventually("cat " + cluster.process(node).log(), "log no longer reaches back");
       notes.assertHas(ROWS);
@@ -151,9 +152,13 @@ class ArchiveRepairIT {
         var notes = Notes.in(cluster)) {
       List<String> names = cluster.file().names();
       String node = names.getFirst();
-      Path unarchived = writeWhatTheArchiveNeverGets(notes, node);
+      notes.outgrowTheLogOf(names, ROWS);
+      Files.move(folder.resolve("c/archive"), folder.resolve("unmounted"));
+      notes.write(ROWS, 2 * ROWS);
       killAndDeleteTheTables(notes);
-      flipABitOf(unarchived, 100_000);
+      // Some rows before it are never trimmed, as the archive lacks them. With no sound record
+      // left, the node would set all its data aside instead.
+      flipBitsAt(placesInTheLog(notes, node, ROWS + 4));
       Files.move(folder.resolve("unmounted"), folder.resolve("c/archive"));
 
       cluster.start(List.of(node));
@@ -200,9 +205,9 @@ class ArchiveRepairIT {
           names.stream().flatMap(node -> notes.files(node, "log", ".seg").stream()).toList();
       cluster.start(names);
 
-      shell.eventually(STATUS, "CANNOT BE REPAIRED");
+      String status = shell.eventually(STATUS, "CANNOT BE REPAIRED");
 
-      assertThat(shell.run(STATUS).output()).contains("NOT POSSIBLE", "this node has none");
+      assertThat(status).contains("NOT POSSIBLE", "this node has none");
       assertThat(shell.run("tidemark get --dir c notes k --timeout 1").output())
           .contains("UNAVAILABLE");
       assertThat(hashesOfValueFiles(notes)).isNotEmpty().isEqualTo(values);
@@ -227,9 +232,9 @@ class ArchiveRepairIT {
       }
       cluster.start(names);
 
-      shell.eventually(STATUS, "CANNOT BE REPAIRED");
+      String status = shell.eventually(STATUS, "CANNOT BE REPAIRED");
 
-      assertThat(shell.run(STATUS).output()).contains("NOT POSSIBLE");
+      assertThat(status).contains("NOT POSSIBLE");
       assertThat(shell.run("tidemark put --dir c notes small overwritten --timeout 1").exitCode())
           .isNotZero();
       assertThat(shell.run("tidemark get --dir c notes small").output()).contains("still-there");
@@ -244,16 +249,25 @@ class ArchiveRepairIT {
     return options.folder(folder.resolve("c")).start();
   }
 
-  /** Unmounts the archive, and returns a finished segment of the log that it lacks. */
-  private Path writeWhatTheArchiveNeverGets(Notes notes, String node) throws IOException {
-    notes.outgrowTheLogOf(notes.cluster().file().names(), ROWS);
-    Files.move(folder.resolve("c/archive"), folder.resolve("unmounted"));
-    Path last = notes.files(node, "log", ".seg").getLast();
-    notes.write(ROWS, 2 * ROWS);
-    List<Path> later =
-        notes.files(node, "log", ".seg").stream().filter(file -> file.compareTo(last) > 0).toList();
-    assertThat(later).hasSizeGreaterThan(1);
-    return later.getFirst();
+  /** The offset of a row's value in each segment that has it. The node must be down. */
+  private static Map<Path, Integer> placesInTheLog(Notes notes, String node, int row)
+      throws IOException {
+    byte[] start = Notes.noise(row).slice(0, 32).array();
+    Map<Path, Integer> places = new TreeMap<>();
+    for (Path segment : notes.files(node, "log", ".seg")) {
+      int at = indexOf(Files.readAllBytes(segment), start);
+      if (at >= 0) {
+        places.put(segment, at);
+      }
+    }
+    assertThat(places).as("the segments with row " + row).isNotEmpty();
+    return places;
+  }
+
+  private static void flipBitsAt(Map<Path, Integer> places) throws IOException {
+    for (Map.Entry<Path, Integer> place : places.entrySet()) {
+      flipABitOf(place.getKey(), place.getValue());
+    }
   }
 
   private static void flipABitOf(Path file) throws IOException {

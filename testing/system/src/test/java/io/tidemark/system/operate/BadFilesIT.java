@@ -71,6 +71,7 @@ class BadFilesIT {
         var notes = Notes.in(cluster)) {
       String node = cluster.file().names().getLast();
       notes.write(2);
+      notes.awaitCaughtUp(List.of(node));
       cluster.process(node).stop();
 
       diskOf(cluster, node)

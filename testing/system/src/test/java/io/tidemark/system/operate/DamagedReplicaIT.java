@@ -104,8 +104,7 @@ class DamagedReplicaIT {
       cluster.start(names);
 
       shell.eventually("cat " + cluster.process(NODE).log(), "are empty or damaged");
-      assertThat(shell.run("tidemark put --dir c notes k w --timeout 5").output())
-          .contains("UNAVAILABLE");
+      var _ = shell.failsInTheEnd("tidemark put --dir c notes k w --timeout", "UNAVAILABLE");
     }
   }
 

@@ -18,7 +18,6 @@ import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.files.ReachFile;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.PinRequest;
 import java.io.IOException;
@@ -178,11 +177,8 @@ class DamagedStateIT {
     assertStateOutlivesItsLog(
         (notes, node) -> {
           long seqno = notes.client().write(Notes.put(0)).id().seqno();
-          Path state = notes.data(node, "engine/db");
           Await.until(
-              "a flush",
-              Notes.PATIENCE,
-              () -> ReachFile.read(state).reach().least().seqno() >= seqno);
+              "a flush", Notes.PATIENCE, () -> notes.reachOfFiles(node).least().seqno() >= seqno);
           notes.cluster().process(node).kill();
           // The kill may have come too late to keep the node from writing this.
           var _ = notes.data(node, "flushed").toFile().delete();

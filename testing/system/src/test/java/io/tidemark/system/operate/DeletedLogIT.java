@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.ClusterFile;
@@ -35,18 +37,18 @@ class DeletedLogIT {
 
   @ParameterizedTest
   @EnumSource
-  void aLoneNodeKeepsWhatItHadConfirmed(Room room) throws IOException {
+  void aLoneNodeKeepsWhatItHadConfirmed(Room room) throws Exception {
     assertKeepsAll(room, false);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"AMPLE", "OVER_QUOTA"})
   void aLoneNodeThatIsKilledJustAfterTheDeletionKeepsWhatItHadConfirmed(Room room)
-      throws IOException {
+      throws Exception {
     assertKeepsAll(room, true);
   }
 
-  private void assertKeepsAll(Room room, boolean isKilled) throws IOException {
+  private void assertKeepsAll(Room room, boolean isKilled) throws Exception {
     boolean isShort = room != Room.AMPLE;
     assumeTrue(!isShort || FaultyDisk.isAvailable(), "filling a disk takes a C compiler");
     var options = LocalCluster.options().voters(1).small().faultyDisks(isShort);
@@ -69,7 +71,8 @@ class DeletedLogIT {
       if (room == Room.FULL) {
         process.disk().orElseThrow().fill();
       } else if (room == Room.OVER_QUOTA) {
-        process.disk().orElseThrow().exhaustQuota();
+        notes.exhaustQuotaBeforeTheFlushOf(
+            () -> putWithoutRequestId(shell, cluster.file(), "last"), node);
         awaitLog(process, "The disk is full\\. Nothing is lost");
       }
       var log = new FileDisk(notes.data(node, "log"));
@@ -97,16 +100,19 @@ class DeletedLogIT {
   }
 
   /** The file of a flush's request IDs would meet the quota first, which RocksDB survives. */
-  private static void putWithoutRequestId(Shell shell, ClusterFile cluster, String key)
+  @CanIgnoreReturnValue
+  private static TxId putWithoutRequestId(Shell shell, ClusterFile cluster, String key)
       throws IOException {
-    shell.ok(
-        "curl -fsS --cacert '%s' --cert '%s' --key '%s' -X PUT -d v %s/v1/kv/notes/%s"
-            .formatted(
-                cluster.ca(),
-                cluster.admin().cert(),
-                cluster.admin().key(),
-                cluster.nodes().getFirst().url(),
-                key));
+    String answer =
+        shell.ok(
+            "curl -fsS --cacert '%s' --cert '%s' --key '%s' -X PUT -d v %s/v1/kv/notes/%s"
+                .formatted(
+                    cluster.ca(),
+                    cluster.admin().cert(),
+                    cluster.admin().key(),
+                    cluster.nodes().getFirst().url(),
+                    key));
+    return TxId.parse(answer.replaceFirst("(?s).*\"txid\": ?\"([0-9.]+)\".*", "$1"));
   }
 
   private static void awaitLog(NodeProcess process, String pattern) {

@@ -66,9 +66,13 @@ class FillingDiskIT {
       // The machine's own disk may be three quarters full, which would also retire the record.
       leaveFree(cluster, 8192);
       TidemarkClient admin = notes.client();
-      for (int number = 0; stateMib(admin) < 100; number++) {
-        admin.write(undated(Notes.put(number)));
+      int rows = 0;
+      while (stateMib(admin) < 100) {
+        admin.write(undated(Notes.put(rows++)));
       }
+      // A later flush would both enlarge the state and take from the room that is left for it.
+      long rowsMib = ((long) rows * Notes.noise(0).length()) >> 20;
+      Await.until("a state with all rows", Notes.PATIENCE, () -> stateMib(admin) >= rowsMib);
       Await.until(
           "a log that is smaller than the state",
           Notes.PATIENCE,

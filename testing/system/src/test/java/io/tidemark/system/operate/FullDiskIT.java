@@ -58,17 +58,17 @@ class FullDiskIT {
   }
 
   @Test
-  void aNodeServesReadsWhileItsQuotaIsExhaustedAndWritesAfterwards() throws IOException {
+  void aNodeServesReadsWhileItsQuotaIsExhaustedAndWritesAfterwards() throws Exception {
     try (var cluster = LocalCluster.options().voters(1).small().faultyDisks(true).start();
         var notes = Notes.in(cluster)) {
-      NodeProcess node = cluster.process(cluster.file().names().getFirst());
-      notes.write(1);
-      node.disk().orElseThrow().exhaustQuota();
+      String name = cluster.file().names().getFirst();
+      NodeProcess node = cluster.process(name);
+      notes.exhaustQuotaBeforeTheFlushOf(() -> notes.client().write(Notes.put(0)).id(), name);
       awaitComplaint(node);
       notes.assertHasTheFirst();
 
       node.disk().orElseThrow().mend();
-      Path files = notes.data(cluster.file().names().getFirst(), "engine/db");
+      Path files = notes.data(name, "engine/db");
       notes.write(2);
       Await.until("a flush", Notes.PATIENCE, () -> Trees.bytesOf(files) > 2_000_000);
       assertThat(node.crash()).as(node.logTail()).isEmpty();
@@ -133,6 +133,7 @@ class FullDiskIT {
       NodeProcess node = cluster.process("west-1");
       notes.write(40);
       cluster.nodes().awaitHealthy(cluster.file().names());
+      notes.awaitCaughtUp(List.of("west-1"));
       // A stop puts its 38 MiB of rows into the state, and the next start trims the log.
       node.stop();
       cluster.start(List.of("west-1"));

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -201,7 +202,9 @@ class LargestTransactionsIT {
     List<TxId> ids = new ArrayList<>();
     try (var client = connect(cluster, cluster.nodes().awaitLeader())) {
       for (int call = 0; call < CALLS; call++) {
-        ids.add(client.write(Write.call("largest.write", call).withRequestId("call-" + call)).id());
+        // A busy machine may take longer over a call than its first attempt's date would allow.
+        Write write = Write.call("largest.write", call).withRequestId("call-" + call);
+        ids.add(client.write(write.withFirstAttempt(Instant.EPOCH)).id());
       }
     }
     return ids;

@@ -4,6 +4,7 @@ import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
@@ -146,8 +147,8 @@ class LogArchiveIT {
       Files.move(archive, folder.resolve("away"));
       fill(admin, 100);
       awaitProblem(admin, "is not there");
-      assertThat(shell.run("tidemark status --dir old").output())
-          .contains("FAILING", "is not there");
+      assertThat(shell.eventually("tidemark status --dir old", "is not there")).contains("FAILING");
+      new Notes(cluster, admin).awaitCaughtUp(nodes);
       assertThat(nodes).allMatch(node -> logBytes(node) > 90_000_000);
       List<File> backlog =
           nodes.stream()
@@ -254,17 +255,16 @@ class LogArchiveIT {
       Shell shell, TidemarkClient admin, Path archive) throws IOException {
     admin.admin().revokeIdentity(THIEF.name());
     shell.ok("tidemark archive sync --dir new");
-    Path object;
-    try (Stream<Path> files =
-        Files.find(archive, 3, (file, _) -> file.toString().matches(".*/revoked/[0-9a-f]{64}"))) {
-      object = files.findFirst().orElseThrow();
-    }
+    File object =
+        Iterables.find(
+            fileTraverser().breadthFirst(archive.toFile()),
+            file -> file.toString().matches(".*/revoked/[0-9a-f]{64}"));
 
-    Files.write(object, new byte[1]);
-    // It wakes the check, and may itself report the damage.
-    var _ = shell.run("tidemark archive sync --dir new --wait 3");
+    Files.write(object.toPath(), new byte[1]);
 
-    Await.until("the revocation", Duration.ofMinutes(2), () -> object.toFile().length() > 1);
+    // A sync that arrives in time wakes the check, and may itself report the damage.
+    shell.eventually(
+        "tidemark archive sync --dir new --wait 3", "the revocation", _ -> object.length() > 1);
   }
 
   private LocalCluster startOld(URI archive) throws IOException {

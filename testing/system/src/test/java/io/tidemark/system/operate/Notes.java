@@ -6,12 +6,17 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.admin.Await;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
+import io.tidemark.api.TxId;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.lab.cluster.FaultyDisk;
 import io.tidemark.lab.cluster.LocalCluster;
+import io.tidemark.store.engine.DamagedState.Reach;
+import io.tidemark.store.engine.rocks.files.ReachFile;
+import io.tidemark.wire.v1.NodeStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,6 +25,8 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 
 /** Rows of a megabyte of noise, for tests of disks. */
 record Notes(LocalCluster cluster, TidemarkClient client) implements AutoCloseable {
@@ -57,11 +64,42 @@ record Notes(LocalCluster cluster, TidemarkClient client) implements AutoCloseab
 
   /** Writes rows, and waits until these nodes' logs no longer hold the first. */
   void outgrowTheLogOf(Collection<String> nodes, int count) {
-    write(count);
-    Await.until(
-        "trimmed logs",
-        PATIENCE,
-        () -> nodes.stream().noneMatch(node -> Files.exists(data(node, "log/000000000001.seg"))));
+    write(1);
+    awaitCaughtUp(nodes);
+    List<Path> early = nodes.stream().flatMap(node -> files(node, "log", ".seg").stream()).toList();
+    write(1, count);
+    Await.until("trimmed logs", PATIENCE, () -> early.stream().noneMatch(Files::exists));
+  }
+
+  /** Waits until these nodes have stored and applied all commits. A write waits for a majority. */
+  void awaitCaughtUp(Collection<String> nodes) {
+    long seqno = client.version(View.LINEARIZABLE).seqno();
+    for (String node : nodes) {
+      Await.until(
+          node + " to catch up",
+          PATIENCE,
+          () -> {
+            NodeStatus status = cluster.nodes().awaitStatus(node);
+            return Stream.of(status.getDurable(), status.getApplied(), status.getCommitted())
+                .allMatch(version -> version.getSeqno() >= seqno);
+          });
+    }
+  }
+
+  /** How far a node's files have come. A flush raises the most first, and the least at its end. */
+  Reach reachOfFiles(String node) {
+    return ReachFile.read(data(node, "engine/db")).reach();
+  }
+
+  /** Exhausts a node's quota after a write, which is repeated if a flush has taken it by then. */
+  void exhaustQuotaBeforeTheFlushOf(Callable<TxId> write, String node) throws Exception {
+    FaultyDisk disk = cluster.process(node).disk().orElseThrow();
+    for (boolean isTooLate = true; isTooLate; ) {
+      disk.mend();
+      long seqno = write.call().seqno();
+      disk.exhaustQuota();
+      isTooLate = reachOfFiles(node).most().seqno() >= seqno;
+    }
   }
 
   void assertHasTheFirst() {

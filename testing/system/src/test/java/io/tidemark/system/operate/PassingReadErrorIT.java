@@ -33,11 +33,13 @@ class PassingReadErrorIT {
       var shell = new Shell(folder);
       List<String> names = cluster.file().names();
       shell.ok("tidemark put --dir c notes first segment");
+      notes.awaitCaughtUp(names);
       names.forEach(node -> cluster.process(node).stop());
       cluster.start(names);
       for (int i = 0; i < WRITES; i++) {
         notes.client().write(Write.put("notes", Bytes.ofLong(i), Bytes.EMPTY));
       }
+      notes.awaitCaughtUp(names);
       names.forEach(node -> cluster.process(node).kill());
       for (String node : names) {
         diskOf(cluster, node).makeUnreadable(logFiles(notes, node, ".seg").getLast());
