@@ -11,6 +11,10 @@ copied the state, replayed, and only then failed. Following its advice was refus
 
 **Fix.** A take-over first goes through the chunks' names from the newest copy of the state that it may use. At a hole it refuses, and names `--to` and `--give-up` together.
 
+A restore to a time and a rehearsal were at first left out, since the one may end before the hole and the other's cluster may yet fill it. Both are now refused as early.
+The one goes by the newest copy that is dated in time, and is refused only if nothing before the hole is dated later. The other is refused if the first chunk beyond the hole is five minutes old.
+Refusing every rehearsal at a hole was rejected, as a running cluster has one during most rounds.
+
 **Test.** `TakeOverPastAHoleTest`.
 
-**Cost.** One listing for each thousand chunks, and for each term. A restore to a time may end before the hole, and a rehearsal's cluster may yet fill it, so those two still find a hole only in the replay.
+**Cost.** One listing for each thousand chunks, and for each term. A rehearsal still meets a younger hole in the replay, unless that is filled by then. While a cluster works off an old backlog, a rehearsal may be refused for a hole that lasts one round, and must be run again.

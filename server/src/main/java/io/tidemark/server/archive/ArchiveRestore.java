@@ -245,10 +245,10 @@ public final class ArchiveRestore {
 
   /**
    * The point before a hole that the replay is sure to meet, going by the objects' names. A writer
-   * that is lost in a round leaves one. A restore to a time may end before any, so none is sought.
+   * that is lost in a round leaves one.
    */
   Optional<Restoration.Point> beforeAHole() throws IOException {
-    long seqno = lastMillis == Long.MAX_VALUE ? newestCopySeqno() : lastSeqno;
+    long seqno = newestCopySeqno();
     while (seqno < lastSeqno) {
       long termEnd = terms.firstSeqnoAfter(terms.termAt(seqno + 1)).orElse(lastSeqno + 1) - 1;
       long reach = terms.isRestoreAt(seqno + 1) ? seqno + 1 : seqno;
@@ -257,26 +257,51 @@ public final class ArchiveRestore {
       }
       if (reach == seqno) {
         // With no start there is no ID to advise, and the replay says so at once.
-        return seqno == 0
-            ? Optional.empty()
-            : Optional.of(TimeCut.find(log, terms, seqno, lastMillis));
+        return seqno == 0 ? Optional.empty() : pointIfInTime(seqno);
       }
       seqno = reach;
     }
     return Optional.empty();
   }
 
+  /** Empty if a restore to a time ends earlier. */
+  private Optional<Restoration.Point> pointIfInTime(long seqno) throws IOException {
+    return Optional.of(TimeCut.find(log, terms, seqno, lastMillis))
+        .filter(point -> point.id().seqno() == seqno);
+  }
+
+  /** The date of the first chunk beyond a hole, or 0 if that cannot be told. */
+  long millisBeyondTheHoleAfter(TxId id) throws IOException {
+    for (Archive part : log.holdersOf(terms, id.seqno() + 1)) {
+      for (Archive.Span span : part.chunksFrom(id.seqno() + 1)) {
+        try {
+          return part.get(span).millis();
+        } catch (DamagedObjectException _) {
+          // A later one may do.
+        }
+      }
+    }
+    return 0;
+  }
+
   private long newestCopySeqno() throws IOException {
     long newest = 0;
-    for (long incarnation : archive.incarnations()) {
+    for (long incarnation : archive.incarnations().reversed()) {
       Archive part = archive.in(incarnation);
-      for (StateCopy.Listed copy : StateCopy.list(part)) {
-        if (mayStartAt(part, copy.position())) {
-          newest = Math.max(newest, copy.position().seqno());
+      for (StateCopy.Listed copy : StateCopy.list(part).reversed()) {
+        if (copy.position().seqno() > newest
+            && mayStartAt(part, copy.position())
+            && isInTime(copy, part)) {
+          newest = copy.position().seqno();
         }
       }
     }
     return newest;
+  }
+
+  private boolean isInTime(StateCopy.Listed copy, Archive part) throws IOException {
+    return lastMillis == Long.MAX_VALUE
+        || copy.readIfWhole(part).filter(whole -> whole.millis() <= lastMillis).isPresent();
   }
 
   /** The latest date through there, or 0 if the archive shows none. */

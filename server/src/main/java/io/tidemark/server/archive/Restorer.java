@@ -17,6 +17,7 @@ import io.tidemark.server.transfer.Restoration.Point;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.OffsetDateTime;
@@ -65,6 +66,9 @@ public final class Restorer implements Restoration.Fate {
       List<NodeConfig.Member> members,
       ParentCluster parent,
       @Nullable SeenArchive seen) {}
+
+  /** A running cluster has filled a hole in its archive by then, even if it has lost the writer. */
+  private static final Duration FILLED_WITHIN = Duration.ofMinutes(5);
 
   private final Order order;
   private final Folder folder;
@@ -329,7 +333,8 @@ public final class Restorer implements Restoration.Fate {
       return withoutAHole(
           order.takesGivenUp
               ? ArchiveRestore.toEvenIfGivenUp(source, id)
-              : ArchiveRestore.to(source, id));
+              : ArchiveRestore.to(source, id),
+          to);
     }
     long millis = to == null ? Long.MAX_VALUE : millisOf(to);
     ArchiveRestore restore =
@@ -341,20 +346,27 @@ public final class Restorer implements Restoration.Fate {
     } else {
       restore.requireLogPastTheTime();
     }
-    return withoutAHole(restore);
+    return withoutAHole(restore, to == null ? restore.end().toString() : to);
   }
 
-  /** A rehearsal is not refused, since the running cluster may fill the hole before it is met. */
-  private ArchiveRestore withoutAHole(ArchiveRestore restore) throws IOException {
-    Point before = order.takesOver ? restore.beforeAHole().orElse(null) : null;
-    if (before == null) {
+  private ArchiveRestore withoutAHole(ArchiveRestore restore, String goal) throws IOException {
+    Point before = restore.beforeAHole().orElse(null);
+    if (before == null || (!order.takesOver && mayYetBeFilled(restore, before.id()))) {
       return restore;
     }
     List<String> options = new ArrayList<>(List.of("--to " + before.id()));
-    options.addAll(RestoreGate.judge(before, evidence()).missingOptions(null, false));
+    if (order.takesOver) {
+      options.addAll(RestoreGate.judge(before, evidence()).missingOptions(null, false));
+    }
     throw new IOException(
         "the archive lacks the log after %s, so it cannot be restored through %s. To lose what follows the hole, give %s"
-            .formatted(before.id(), restore.end(), String.join(" ", options)));
+            .formatted(before.id(), goal, String.join(" ", options)));
+  }
+
+  /** A rehearsal's cluster may be running, and then uploads several chunks at once. */
+  private boolean mayYetBeFilled(ArchiveRestore restore, TxId beforeTheHole) throws IOException {
+    long millis = restore.millisBeyondTheHoleAfter(beforeTheHole);
+    return millis == 0 || clock.millis() - millis < FILLED_WITHIN.toMillis();
   }
 
   private static long millisOf(String time) {
