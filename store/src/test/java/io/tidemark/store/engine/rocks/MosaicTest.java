@@ -10,6 +10,7 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
@@ -25,6 +26,7 @@ import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.SoundTables;
 import io.tidemark.store.engine.rocks.read.Shortcut;
+import io.tidemark.store.engine.rocks.values.ValueList;
 import io.tidemark.store.history.RangeRepair;
 import io.tidemark.store.history.StateDigest;
 import io.tidemark.store.os.Trees;
@@ -377,6 +379,41 @@ class MosaicTest {
     try (RewoundState rewound = rewound("ahead", 2).orElseThrow()) {
       assertThatThrownBy(() -> assertWholeFrom(rewound.reach().least(), rig, rewound))
           .hasMessageContaining("the log does not replace it");
+    }
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A lone node does not repair the table of values that have moved",
+      failsWith = "the state before the move")
+  void theLogStandsInForATableOfMovedValuesThatItHolds() throws Exception {
+    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
+    try (rig) {
+      rig.engine.state().database().endCompactions();
+      // The log begins after the first write. The third leaves few live values in the second's
+      // file.
+      for (int keys : new int[] {1, 120, 110}) {
+        log.add(
+            rig.prepare(
+                writer -> {
+                  for (int key = 0; key < keys; key++) {
+                    writer.write(Rig.key(DETAILS, "k" + key), noise(50_000));
+                  }
+                }));
+        rig.engine.apply(List.of(log.getLast()));
+        rig.engine.flush();
+      }
+      for (int round = 0; round < 3; round++) {
+        rig.pass(Duration.ofSeconds(1));
+        rig.engine.state().collector().finish();
+      }
+      assertThat(ValueList.read(rig.engine.state().database().live()).movedAt()).isEqualTo(3);
+    }
+    Files.delete(byAge(tables("ahead", Column.LARGE)).getLast());
+
+    try (RewoundState rewound = rewound("ahead", 1).orElse(null)) {
+      assertThat(rewound).as("the state before the move").isNotNull();
+      assertWholeFrom(rewound.reach().least(), rig, rewound);
     }
   }
 
