@@ -28,7 +28,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,7 +40,8 @@ class LedgerOnTheStoreTest {
   private static final Principal EAST = new Principal("east", Role.MEMBER);
   private static final long SECRET = 1_000_000;
 
-  private final EmbeddedStore store = EmbeddedStore.inMemory(new Ledger());
+  private Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
+  private final EmbeddedStore store = EmbeddedStore.inMemory(() -> now, new Ledger());
 
   @BeforeEach
   void openAccounts() {
@@ -129,18 +129,21 @@ class LedgerOnTheStoreTest {
     assertThat(balance("east/2")).isEqualTo(-410);
   }
 
-  @Test
-  void aStatementSinceATimeAnswersAsACallAmongManyBanks() {
+  /** A time in the ledger's first seconds is looked up in another way than a later one. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1000})
+  void aStatementSinceATimeAnswersAsACallAmongManyBanks(long millisBetweenPayments) {
     for (int bank = 0; bank < 300; bank++) {
       var _ = store.call(EmbeddedStore.OWNER, Ledger.OPEN, open("b" + bank + "/1", 0));
     }
     asAdmin(batch(new Batch.Call(Ledger.FUND, new Fund("east/1", 300, "EUR", null))));
     for (int bank = 0; bank < 300; bank++) {
+      now = now.plusMillis(millisBetweenPayments);
       answer(Ledger.TRANSFER, new Transfer("east/1", "b" + bank + "/1", 1, "EUR", null));
     }
-    var endless = new Statements.Query("east/1", null, null, Instant.now(), null, null, null);
+    var endless = new Statements.Query("east/1", null, null, now, null, null, null);
     assertThat(answer(Ledger.STATEMENT, endless)).contains("closing");
-    for (Instant since : List.of(Instant.now(), Instant.now().plusSeconds(3600))) {
+    for (Instant since : List.of(now, now.plusSeconds(3600))) {
       var query =
           new Statements.Query("east/1", null, null, since, since.plusSeconds(60), null, null);
       assertThat(answer(Ledger.STATEMENT, query)).contains("closing");
@@ -149,21 +152,16 @@ class LedgerOnTheStoreTest {
 
   @Test
   void aCallForASpanThatIsAboutToEndIsToldHowLongToWait() {
-    Instant until = Instant.ofEpochMilli(1_800_000_000_000L);
-    var now = new AtomicReference<>(until.minusSeconds(60));
-    try (var clocked = EmbeddedStore.inMemory(now::get, new Ledger())) {
-      var _ = clocked.call(EmbeddedStore.OWNER, Ledger.OPEN, open("east/1", 1));
-      var query = new Statements.Query("east/1", null, null, null, until, null, null);
-      Supplier<String> page =
-          () -> clocked.call(EAST, Ledger.STATEMENT, query).result().json().asUtf8();
-      assertThat(page.get()).contains("closing", "provisional");
-      now.set(until.minusSeconds(1));
-      assertThatThrownBy(page::get)
-          .isInstanceOfSatisfying(
-              TidemarkException.class, error -> assertThat(error.retryAfter()).hasSeconds(1));
-      now.set(until);
-      assertThat(page.get()).contains("closing").doesNotContain("provisional");
-    }
+    Instant until = now.plusSeconds(60);
+    var query = new Statements.Query("east/1", null, null, null, until, null, null);
+    Supplier<String> page = () -> answer(Ledger.STATEMENT, query);
+    assertThat(page.get()).contains("closing", "provisional");
+    now = until.minusSeconds(1);
+    assertThatThrownBy(page::get)
+        .isInstanceOfSatisfying(
+            TidemarkException.class, error -> assertThat(error.retryAfter()).hasSeconds(1));
+    now = until;
+    assertThat(page.get()).contains("closing").doesNotContain("provisional");
   }
 
   @Test
