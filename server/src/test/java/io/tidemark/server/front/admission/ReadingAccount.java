@@ -11,8 +11,24 @@ public final class ReadingAccount implements AutoCloseable {
     FairPool.Lane lane = pool.newLane();
     FairBudget.Share bytes = new FairBudget(1024).newShare();
     return new IdentityBudget(
-        null, null, lane, lane, lane, lane, lane, bytes, bytes, bytes, bytes, null, null, null,
-        null, null, null, null);
+        null,
+        null,
+        pool.newLane(),
+        lane,
+        lane,
+        lane,
+        lane,
+        bytes,
+        bytes,
+        bytes,
+        bytes,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   @Override
