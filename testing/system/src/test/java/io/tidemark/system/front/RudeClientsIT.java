@@ -80,11 +80,12 @@ class RudeClientsIT {
       await().atMost(PATIENCE).until(() -> requests("write") > before);
     }
 
-    // The charge for reading the lists is over sooner.
+    // The charge for reading the lists is over sooner. Their replies count as 53 MiB, less the few
+    // that the socket's buffers take.
     await()
         .during(Duration.ofSeconds(2))
         .atMost(PATIENCE)
-        .until(() -> rig.bufferBytes(node) > 16 << 20);
+        .until(() -> rig.bufferBytes(node) > 32 << 20);
     socket.close();
     await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) < 1 << 20);
   }
