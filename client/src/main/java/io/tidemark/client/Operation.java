@@ -60,6 +60,9 @@ abstract class Operation<T> {
   /** An attempt was sent, and its reply will never be read. */
   void abandoned() {}
 
+  /** An attempt has succeeded after the operation had ended. */
+  void succeededTooLate(Reply reply, Link from) {}
+
   /** What the failure of an attempt means for the operation. */
   TidemarkException meaning(TidemarkException error) {
     return error;

@@ -262,9 +262,10 @@ final class Scheduler implements Link.Owner {
       operation.link = null;
     }
     if (operation.ended) {
-      return;
-    }
-    if (reply.hasFailure()) {
+      if (!reply.hasFailure()) {
+        operation.succeededTooLate(reply, link);
+      }
+    } else if (reply.hasFailure()) {
       failed(link, operation, Wire.exception(reply.getFailure()));
     } else {
       complete(link, operation, reply);

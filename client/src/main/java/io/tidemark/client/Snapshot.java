@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -43,9 +42,7 @@ public final class Snapshot implements AutoCloseable {
   Snapshot(Dispatcher dispatcher, TxId version, Duration timeout) {
     this.dispatcher = dispatcher;
     this.version = version;
-    this.pin =
-        dispatcher.await(
-            dispatcher.submit(new Query<>(Route.NEARBY, open(), Snapshot::opened), timeout));
+    this.pin = dispatcher.await(dispatcher.submit(new Opening(false), timeout));
     this.reads = new Reads(dispatcher, this::route);
     dispatcher.later(RENEW_EVERY, this::renew);
   }
@@ -157,7 +154,7 @@ public final class Snapshot implements AutoCloseable {
     dispatcher.later(RENEW_EVERY, this::renew);
     Pin held = pin;
     update(held, false)
-        .exceptionallyCompose(failure -> keepUp(Route.NEARBY, open(), Snapshot::opened))
+        .exceptionallyCompose(failure -> dispatcher.submit(new Opening(true), RENEW_TIMEOUT))
         .thenAccept(
             renewed -> {
               pin = renewed;
@@ -173,14 +170,9 @@ public final class Snapshot implements AutoCloseable {
 
   private CompletableFuture<Pin> update(Pin held, boolean release) {
     PinRequest.Builder request = PinRequest.newBuilder().setPinId(held.id()).setRelease(release);
-    return keepUp(
-        Route.only(held.node()), Request.newBuilder().setPin(request), (reply, from) -> held);
-  }
-
-  private CompletableFuture<Pin> keepUp(
-      Route route, Request.Builder request, BiFunction<Reply, Link, Pin> result) {
     return dispatcher.submit(
-        new Query<>(route, request, result) {
+        new Query<>(
+            Route.only(held.node()), Request.newBuilder().setPin(request), (reply, from) -> held) {
           @Override
           boolean isUpkeep() {
             return true;
@@ -194,11 +186,31 @@ public final class Snapshot implements AutoCloseable {
     return Route.preferring(pin.node());
   }
 
-  private Request.Builder open() {
-    return Request.newBuilder().setPin(PinRequest.newBuilder().setAt(Wire.version(version)));
-  }
-
   private static Pin opened(Reply reply, Link from) {
     return new Pin(from.name(), reply.getPin().getPinId());
+  }
+
+  /** Each attempt makes a pin of its own, of which only one is kept. */
+  private final class Opening extends Query<Pin> {
+    private final boolean isUpkeep;
+
+    Opening(boolean isUpkeep) {
+      super(
+          Route.NEARBY,
+          Request.newBuilder().setPin(PinRequest.newBuilder().setAt(Wire.version(version))),
+          Snapshot::opened);
+      this.isUpkeep = isUpkeep;
+    }
+
+    @Override
+    boolean isUpkeep() {
+      return isUpkeep;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Failing that, it runs out.
+    void succeededTooLate(Reply reply, Link from) {
+      update(opened(reply, from), true);
+    }
   }
 }

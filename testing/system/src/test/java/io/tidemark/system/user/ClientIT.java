@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Lists;
-import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
@@ -92,6 +91,7 @@ class ClientIT {
   void aBackupSparesTheLeaderAlthoughThatIsNearest() throws Exception {
     String leader = cluster.nodes().awaitLeader();
     TidemarkClient admin = connect(ADMIN, cluster.file().node(leader).region());
+    await().atMost(PATIENCE).until(admin::connections, count -> count == 3);
     admin.admin().backup(null, OutputStream.nullOutputStream());
 
     List<String> served = new ArrayList<>();
@@ -157,7 +157,9 @@ class ClientIT {
     TidemarkClient told = admin;
     assertThatThrownBy(() -> told.get("cut", KEY, View.CURRENT)).hasMessageContaining("Invalid");
     assertThat(text(admin.get("cut", KEY, View.CURRENT))).isEqualTo("old");
-    assertThat(admin.write(write).duplicate()).isFalse();
+    // The outcome may be that of a resend, so only its ID tells that the write has run anew.
+    TxId before = admin.version(View.LINEARIZABLE);
+    assertThat(admin.write(write).id()).isGreaterThan(before);
     assertThat(text(admin.get("cut", KEY, View.CURRENT))).isEqualTo("new");
   }
 
@@ -218,12 +220,12 @@ class ClientIT {
     try (Snapshot snapshot = admin.pin()) {
       admin.write(Write.put("pinned", KEY, Bytes.utf8("now")));
 
-      cluster.process(nodesWithPins().getFirst()).kill();
+      cluster.process(awaitNodesWithPins(1).getFirst()).kill();
 
-      Await.until("another node has the pin", PATIENCE, () -> !nodesWithPins().isEmpty());
+      awaitNodesWithPins(1);
       assertThat(snapshot.get("pinned", KEY).orElseThrow().value().asUtf8()).isEqualTo("then");
     }
-    assertThat(nodesWithPins()).isEmpty();
+    awaitNodesWithPins(0);
   }
 
   @Test
@@ -245,6 +247,15 @@ class ClientIT {
     assertThat(cluster.nodes().stub(node, PATIENCE).pin(held.build()).getAt())
         .isEqualTo(pin.getAt());
     var _ = cluster.nodes().stub(node, PATIENCE).pin(held.setRelease(true).build());
+  }
+
+  /**
+   * A resend makes a second pin for a moment. None runs out in this time, which is half a lease.
+   */
+  private static List<String> awaitNodesWithPins(int count) {
+    return await()
+        .atMost(Duration.ofSeconds(30))
+        .until(ClientIT::nodesWithPins, nodes -> nodes.size() == count);
   }
 
   private static List<String> nodesWithPins() {
