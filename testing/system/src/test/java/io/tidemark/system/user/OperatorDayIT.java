@@ -12,6 +12,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.Shortfall;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.Main;
+import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.View;
@@ -68,13 +69,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** What an operator does while payments are in flight, against three real processes. */
 @Timeout(180)
 class OperatorDayIT {
+  private static final Principal OPERATOR = new Principal("operator", Role.OPERATOR);
+
   @AutoClose static LocalCluster cluster;
   @AutoClose static TidemarkClient operator;
 
   @BeforeAll
   static void start() throws IOException {
     cluster = LocalCluster.options().voters(3).small().start();
-    operator = connect(new Principal("operator", Role.OPERATOR));
+    operator = connect(OPERATOR);
   }
 
   @AfterEach
@@ -204,7 +207,12 @@ class OperatorDayIT {
 
   @Test
   void aDeclinedNettingOrBatchNamesWhoIsShortAndSoDoesItsDuplicate() throws IOException {
-    try (TidemarkClient thin = bank("thin")) {
+    // A client of several nodes may resend by itself, and then get a duplicate at the first
+    // attempt.
+    var node = cluster.file().nodes().getFirst();
+    try (TidemarkClient thin = bank("thin");
+        TidemarkClient ofOneNode =
+            builder(OPERATOR).node(node.name(), node.url().toString()).build()) {
       open("thinner");
       open("sound");
       open("owed");
@@ -216,7 +224,7 @@ class OperatorDayIT {
               new Netting.Leg("owed/1", 331));
       Write netting = Write.call(Ledger.NET, new Netting("EUR", legs, null));
       for (int attempt = 0; attempt < 2; attempt++) {
-        Outcome outcome = operator.write(netting);
+        Outcome outcome = ofOneNode.write(netting);
         assertThat(outcome.duplicate()).isEqualTo(attempt > 0);
         assertThat(outcome.json().asUtf8()).isEqualTo("{\"declined\":\"insufficient_funds\"}");
         assertThat(outcome.shortfalls())
@@ -564,11 +572,13 @@ class OperatorDayIT {
   }
 
   private static TidemarkClient connect(Principal who) throws IOException {
+    return builder(who).seed(cluster.file().nodes().getFirst().url().toString()).build();
+  }
+
+  private static ClientBuilder builder(Principal who) throws IOException {
     Inventory.KeyFiles keys = cluster.file().identity(who);
     return TidemarkClient.builder()
         .identity(Path.of(cluster.file().ca()), Path.of(keys.cert()), Path.of(keys.key()))
-        .seed(cluster.file().nodes().getFirst().url().toString())
-        .timeout(Duration.ofSeconds(60))
-        .build();
+        .timeout(Duration.ofSeconds(60));
   }
 }
