@@ -25,6 +25,7 @@ import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.system.operate.Shell;
 import io.tidemark.wire.v1.NodeStatus;
+import io.tidemark.wire.v1.TransferLeaderRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
@@ -181,12 +182,13 @@ class SetBackClusterIT {
       String lost = String.join(",", status.at("/stop/missing").findValuesAsText("txid"));
       shell.ok(
           "tidemark recover --dir c --accept-risk --give-up " + lost + " " + String.join(" ", all));
-      cluster.nodes().awaitHealthy(all);
+      awaitLastingLeader();
       cluster.nodes().confirmRevocations();
       assertThat(client.get("notes", KEY, View.LINEARIZABLE).value()).isEmpty();
-      assertThat(breaks)
-          .singleElement()
-          .matches(news -> news.lost().orElseThrow().compareTo(paid) >= 0);
+      assertThat(breaks.getFirst().lost().orElseThrow()).isGreaterThanOrEqualTo(paid);
+      // A node that ends its roll call after the others' election begins one more epoch.
+      assertThat(breaks).hasSizeLessThanOrEqualTo(all.size()).map(HistoryBreak::to).doesNotHaveDuplicates();
+      assertThat(breaks).filteredOn(news -> news.lost().isPresent()).hasSize(1);
     }
     EveryCall.assertThatNoneHidesTheLoss(cluster.file(), all.getFirst(), header(heads, UNSIGNED));
     HttpResponse<String> refused = get(READ, SIGNED, header(heads, SIGNED));
@@ -243,7 +245,15 @@ class SetBackClusterIT {
 
   private void restart() throws IOException {
     cluster.start(all);
+    awaitLastingLeader();
+  }
+
+  /** Unless it is told to stay, a leader soon hands over to a node that is better placed. */
+  private void awaitLastingLeader() {
     cluster.nodes().awaitHealthy(all);
+    String leader = cluster.nodes().awaitLeader();
+    var stay = TransferLeaderRequest.newBuilder().setTo(leader).build();
+    var _ = cluster.nodes().stub(leader, PATIENCE).transferLeader(stay);
   }
 
   /** All that a node's machine keeps, in memory-backed storage too. */
