@@ -187,7 +187,9 @@ class GatewayIT {
   private void startGateway() throws IOException {
     gateway = shell.start(command() + " --port 0 --timeout 60");
     gateway.awaitOutput("token_file");
-    var serving = new Answer(200, gateway.output().lines().findFirst().orElseThrow());
+    // The output has the error stream too, on which a warning may come first.
+    Stream<String> printed = gateway.output().lines().filter(line -> line.contains("token_file"));
+    var serving = new Answer(200, printed.findFirst().orElseThrow());
     url = serving.text("url");
     token = Files.readString(Path.of(serving.text("token_file")));
   }

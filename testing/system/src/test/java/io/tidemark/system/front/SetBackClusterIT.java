@@ -187,7 +187,10 @@ class SetBackClusterIT {
       assertThat(client.get("notes", KEY, View.LINEARIZABLE).value()).isEmpty();
       assertThat(breaks.getFirst().lost().orElseThrow()).isGreaterThanOrEqualTo(paid);
       // A node that ends its roll call after the others' election begins one more epoch.
-      assertThat(breaks).hasSizeLessThanOrEqualTo(all.size()).map(HistoryBreak::to).doesNotHaveDuplicates();
+      assertThat(breaks)
+          .hasSizeLessThanOrEqualTo(all.size())
+          .map(HistoryBreak::to)
+          .doesNotHaveDuplicates();
       assertThat(breaks).filteredOn(news -> news.lost().isPresent()).hasSize(1);
     }
     EveryCall.assertThatNoneHidesTheLoss(cluster.file(), all.getFirst(), header(heads, UNSIGNED));

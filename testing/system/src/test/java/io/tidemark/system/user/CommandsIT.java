@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.ObjectArrays;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
@@ -25,6 +27,7 @@ import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -115,7 +118,9 @@ class CommandsIT {
 
     JsonNode audit = run("ledger", "audit", "--full", "--json").json();
     assertThat(audit.at("/totals/0/available").asLong()).isEqualTo(1200 * 100_050L);
-    assertThat(run("put", "l.av", "bank-0/0,EUR", "12345678").err()).contains("FORBIDDEN");
+    // Were it resent to a second node, that one's refusal would leave the outcome unknown.
+    String node = "--node=" + cluster.file().names().getFirst();
+    assertThat(run("put", "l.av", "bank-0/0,EUR", "12345678", node).err()).contains("FORBIDDEN");
   }
 
   @Test
@@ -151,7 +156,7 @@ class CommandsIT {
 
   @Test
   void leadershipMovesAndTheReplicasStillAgree() throws IOException {
-    JsonNode status = run("status", "--json").json();
+    JsonNode status = statusOnce(answer -> answer.exit() == 0, "--json").json();
     String leader = status.get("leader").asText();
     String next = cluster.network().others(List.of(leader)).getFirst();
     long term = status.get("term").asLong();
@@ -160,7 +165,8 @@ class CommandsIT {
     assertThat(TxId.parse(id).term()).isGreaterThan(term);
     assertThat(run("compare", "--at", id, "--json").json().get("answered").asInt()).isEqualTo(3);
     cluster.nodes().awaitHealthy(cluster.file().names());
-    assertThat(run("status").out()).contains("possible", "1 more failure", leader, next);
+    assertThat(statusOnce(answer -> answer.out().contains("1 more failure")).out())
+        .contains("possible", leader, next);
   }
 
   @Test
@@ -211,6 +217,13 @@ class CommandsIT {
     Run run = run("recover", cluster.file().names().getFirst());
     assertThat(run.exit()).isEqualTo(2);
     assertThat(run.err()).contains("Committed writes may be lost");
+  }
+
+  /** The command leaves out a node that is slow to answer. */
+  private static Run statusOnce(Predicate<Run> isWhole, String... options) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> run(ObjectArrays.concat("status", options)), isWhole);
   }
 
   private static Run run(String... words) {

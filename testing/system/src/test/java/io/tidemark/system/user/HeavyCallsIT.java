@@ -18,6 +18,7 @@ import io.tidemark.api.procedure.Transaction;
 import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.wire.Wire;
@@ -174,6 +175,8 @@ class HeavyCallsIT {
 
     try (var pinned = asAdmin().node(leader, cluster.file().node(leader).url().toString()).build();
         var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      // It connects first, as that must not come out of the other call's time limit.
+      pinned.version(View.LINEARIZABLE);
       var unary = CompletableFuture.supplyAsync(() -> stub.write(request), threads);
       var onSession = pinned.writeAsync(Write.call("slow", begun.getLast().toString()));
       Await.until(

@@ -188,12 +188,12 @@ class ReceiptsIT {
           "first",
           "tidemark receipt policy --dir c --notary " + read("notary/notary.pub").asUtf8().strip());
 
+      long number = north.receipts().policy().signers().number();
       for (var node : cluster.file().nodes().subList(0, 2)) {
-        long before = north.receipts().policy().signers().number();
         cluster.process(node.name()).stop();
         Files.writeString(Path.of(node.data(), "signing.key"), "damaged");
         cluster.start(List.of(node.name()));
-        shell.eventually("tidemark scan --dir c sys.tree", "hand-over/%06d".formatted(before + 1));
+        shell.eventually("tidemark scan --dir c sys.tree", "hand-over/%06d".formatted(++number));
       }
       save("second", "tidemark receipt policy --dir c --timeout 60 --after first");
       NoteKey added = NoteKey.notary("exchange", Bytes.wrap(new byte[32]));
