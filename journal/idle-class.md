@@ -37,5 +37,5 @@ Linux lets a thread leave the class only if the process may lower its niceness t
 
 ## The core threads go first
 
-A new leader that also served clients ran its sequencer for 53% of the time, and kept it waiting for a core for 31%. So a busy node raises `core`, the packer and the log's writer to nice -10. They run no user code.
+A new leader that also served clients ran its sequencer for 53% of the time, and kept it waiting for a core for 31%. So a busy node raises `core`, the packer and the log's writer to nice -10. They run no user code. The threads that they started, such as the reruns', at first inherited that. `SCHED_FLAG_RESET_ON_FORK` now prevents it; what that does to contended keys was not measured.
 In a steady run at 90,000 a second the excess was 14.1; 38 with that, and 15.5; 40 without. Its gain after an election was not timed by itself.

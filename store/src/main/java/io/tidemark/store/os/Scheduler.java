@@ -61,9 +61,11 @@ public final class Scheduler {
   private static final long SCHED_GETATTR = SCHED_SETATTR + 1;
   private static final long ATTRIBUTES_BYTES = 48;
   private static final long POLICY_OFFSET = 4;
+  private static final long FLAGS_OFFSET = 8;
   private static final long SLICE_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
+  private static final long RESET_ON_FORK = 1;
   private static final int THIS_THREAD = 0;
   private static final long SLICE_NANOS = 300_000;
 
@@ -99,12 +101,18 @@ public final class Scheduler {
     }
   }
 
-  /** Gives this niceness to the process's threads whose names begin so, also to the JVM's own. */
+  /**
+   * Gives this niceness to the process's threads whose names begin so, also to the JVM's own. The
+   * threads that they start do not inherit a negative one.
+   */
   public static void setNiceness(String namePrefix, int niceness) {
     forEachThread(
         (name, thread) -> {
           try {
             if (name.startsWith(namePrefix)) {
+              if (niceness < 0) {
+                var _ = change(thread, SCHED_OTHER, Scheduler::resetOnFork);
+              }
               SETPRIORITY.invokeExact(PRIO_PROCESS, thread, niceness);
             }
           } catch (Throwable e) {
@@ -155,6 +163,11 @@ public final class Scheduler {
         // The thread has just ended.
       }
     }
+  }
+
+  private static void resetOnFork(MemorySegment attributes) {
+    attributes.set(
+        JAVA_LONG, FLAGS_OFFSET, attributes.get(JAVA_LONG, FLAGS_OFFSET) | RESET_ON_FORK);
   }
 
   private static boolean changePolicy(int thread, int from, int to) {
