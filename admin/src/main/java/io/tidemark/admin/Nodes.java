@@ -2,6 +2,7 @@ package io.tidemark.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Stopwatch;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.CallOptions;
 import io.grpc.Grpc;
@@ -12,6 +13,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.netty.GrpcSslContexts;
 import io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.ClientCalls;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
@@ -67,6 +69,7 @@ import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
 /**
  * The administrator's direct line to each node of a cluster, local or remote. Unlike the client, it
@@ -78,6 +81,12 @@ public final class Nodes implements AutoCloseable {
   private static final Duration ADMIN_DEADLINE = Duration.ofSeconds(15);
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** A command's first handshake loads much code, which takes a busy machine many seconds. */
+  private static final Duration FIRST_ANSWER = Duration.ofSeconds(15);
+
+  /** A machine that is off or out of reach is given up this soon, even before the first answer. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
   /** By then a leader has missed a node that stopped. */
   private static final Duration SILENCE_NOTICED = Duration.ofSeconds(10);
 
@@ -87,6 +96,8 @@ public final class Nodes implements AutoCloseable {
   private final Whereabouts whereabouts;
   private final SslContext tls;
   private final Map<URI, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Stopwatch age = Stopwatch.createStarted();
+  private volatile boolean hasAnyAnswered;
 
   /** Connects lazily, and asks {@code cluster} each time, as a node may move. */
   public Nodes(Supplier<? extends Inventory> cluster) throws IOException {
@@ -147,13 +158,31 @@ public final class Nodes implements AutoCloseable {
   private Optional<NodeStatus> statusAt(URI address, Duration deadline) {
     try {
       Optional<NodeStatus> answer =
-          Optional.of(stub(address, deadline).getStatus(StatusRequest.getDefaultInstance()))
+          Optional.of(
+                  onceWarm(
+                      () -> stub(address, deadline).getStatus(StatusRequest.getDefaultInstance())))
               .map(Wire::withAllReplicas)
               .filter(status -> status.getIncarnation() == cluster.get().incarnation());
       answer.ifPresent(whereabouts::learn);
       return answer;
     } catch (StatusRuntimeException e) {
       return Optional.empty();
+    }
+  }
+
+  /** Asks again if the question ran out of time, and began before any node had answered. */
+  private <T> T onceWarm(Supplier<T> question) {
+    while (true) {
+      boolean isCold = !hasAnyAnswered && age.elapsed().compareTo(FIRST_ANSWER) < 0;
+      try {
+        T answer = question.get();
+        hasAnyAnswered = true;
+        return answer;
+      } catch (StatusRuntimeException e) {
+        if (!isCold || e.getStatus().getCode() != Status.Code.DEADLINE_EXCEEDED) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -166,18 +195,22 @@ public final class Nodes implements AutoCloseable {
   public Optional<Identity> presented(String node) {
     ManagedChannel channel = connect(whereabouts.addressOf(node));
     try {
-      var call =
-          channel.newCall(
-              TidemarkGrpc.getGetStatusMethod(),
-              CallOptions.DEFAULT.withDeadlineAfter(HANDSHAKE_DEADLINE));
-      var _ = ClientCalls.blockingUnaryCall(call, StatusRequest.getDefaultInstance());
-      var session = requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
+      SSLSession session = onceWarm(() -> sessionOf(channel));
       return Optional.of(Identity.of((X509Certificate) session.getPeerCertificates()[0]));
     } catch (StatusRuntimeException | SSLPeerUnverifiedException | CertificateException e) {
       return Optional.empty();
     } finally {
       channel.shutdownNow();
     }
+  }
+
+  private static SSLSession sessionOf(ManagedChannel channel) {
+    var call =
+        channel.newCall(
+            TidemarkGrpc.getGetStatusMethod(),
+            CallOptions.DEFAULT.withDeadlineAfter(HANDSHAKE_DEADLINE));
+    var _ = ClientCalls.blockingUnaryCall(call, StatusRequest.getDefaultInstance());
+    return requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION));
   }
 
   /** Asks these nodes at once, and returns the answers of those that gave one. */
@@ -556,6 +589,7 @@ public final class Nodes implements AutoCloseable {
     Address address = Address.of(url);
     return NettyChannelBuilder.forAddress(address.host(), address.port())
         .sslContext(tls)
+        .withOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .proxyDetector(_ -> null)
         .disableRetry()
         .directExecutor()

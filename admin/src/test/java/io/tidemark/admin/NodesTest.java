@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,7 @@ class NodesTest {
   private final List<Server> servers = new ArrayList<>();
   private final List<Inventory.Node> entries = new ArrayList<>();
   private final List<String> revokedInCluster = new CopyOnWriteArrayList<>();
+  private final AtomicInteger toIgnore = new AtomicInteger();
   private ClusterFolder folder;
 
   @BeforeEach
@@ -90,6 +92,19 @@ class NodesTest {
     assertOnlyTheRealLeaderIsAsked();
   }
 
+  @Test
+  void onlyAQuestionThatCameBeforeAnyAnswerIsAskedAgain() throws IOException {
+    var _ = start("real", "real", 2);
+    Inventory cluster = folder.describe(0, entries, RoundTrips.NONE);
+    try (var nodes = new Nodes(() -> cluster)) {
+      toIgnore.set(2);
+      assertThat(nodes.status("real")).isPresent();
+
+      toIgnore.set(1);
+      assertThat(nodes.status("real")).isEmpty();
+    }
+  }
+
   private void assertOnlyTheRealLeaderIsAsked() throws IOException {
     Inventory cluster = folder.describe(0, entries, RoundTrips.NONE);
     try (var nodes = new Nodes(() -> cluster)) {
@@ -136,8 +151,10 @@ class NodesTest {
 
     @Override
     public void getStatus(StatusRequest request, StreamObserver<NodeStatus> replies) {
-      replies.onNext(status);
-      replies.onCompleted();
+      if (toIgnore.getAndDecrement() <= 0) {
+        replies.onNext(status);
+        replies.onCompleted();
+      }
     }
 
     @Override

@@ -1,6 +1,8 @@
 package io.tidemark.cli.operate;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.Comparators;
+import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
@@ -31,6 +33,8 @@ import picocli.CommandLine.Parameters;
 public final class FailoverCommand implements Callable<Integer> {
   /** A majority that runs has elected a leader by then. */
   private static final Duration ELECTION_PATIENCE = Duration.ofSeconds(15);
+
+  private static final Duration PROMOTION_PAUSE = Duration.ofMillis(250);
 
   @Mixin FolderOption folder = new FolderOption();
   @Mixin AdminOption admin = new AdminOption();
@@ -115,7 +119,7 @@ public final class FailoverCommand implements Callable<Integer> {
           }
           for (String node : coming) {
             if (!voters.contains(node)) {
-              members.promote(node);
+              promoteOnceCaughtUp(node, members);
             } else { // An earlier run may have ended just after the promotion.
               ClusterFolder.open(folder.path()).noteVotes(node, true);
             }
@@ -127,6 +131,23 @@ public final class FailoverCommand implements Callable<Integer> {
           }
         });
     System.out.println("The voters are " + String.join(", ", coming));
+  }
+
+  /** The leader goes by what it has heard of late, and a new leader may have heard nothing yet. */
+  private void promoteOnceCaughtUp(String node, MemberCommand members) throws IOException {
+    Stopwatch waited = Stopwatch.createStarted();
+    while (true) {
+      try {
+        members.promote(node);
+        return;
+      } catch (StatusRuntimeException refusal) {
+        if (!String.valueOf(refusal.getMessage()).contains(node + " has not caught up")
+            || waited.elapsed().toSeconds() >= seconds) {
+          throw refusal;
+        }
+        Await.sleep(PROMOTION_PAUSE);
+      }
+    }
   }
 
   private void awaitCaughtUp(Nodes nodes, List<String> names) {

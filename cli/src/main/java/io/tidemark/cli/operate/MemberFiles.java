@@ -26,12 +26,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,10 +69,7 @@ final class MemberFiles {
         nodes.names().stream()
             .filter(name -> !inventory.node(name).url().getHost().matches(".*\\.invalid\\.?"))
             .toList();
-    // A command's first handshakes can outlast a question's deadline, so it asks twice.
-    Stream.generate(() -> nodes.statuses(real).values())
-        .limit(2)
-        .flatMap(Collection::stream)
+    nodes.statuses(real).values().stream()
         .max(Comparator.comparingLong(node -> node.getCommitted().getSeqno()))
         .ifPresent(best -> requireCurrent(best, ""));
   }

@@ -85,12 +85,9 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
     List<Member> moving = new ArrayList<>();
     Set<String> running = new TreeSet<>();
     try (var nodes = admin.connect(cluster)) {
-      // A command's first handshakes can outlast a question's deadline, so it asks again.
+      // Whoever is silent here may be given up, so each is asked twice.
       Map<String, NodeStatus> answers = new TreeMap<>(nodes.statuses(cluster.names()));
-      int rounds = 1;
-      do {
-        answers.putAll(nodes.statuses(cluster.names()));
-      } while (answers.isEmpty() && ++rounds < 15);
+      answers.putAll(nodes.statuses(cluster.names()));
       running.addAll(answers.keySet());
       for (Member member : members) {
         int filed = configs.generationOf(member.name());

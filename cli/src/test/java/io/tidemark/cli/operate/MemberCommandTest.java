@@ -145,6 +145,15 @@ class MemberCommandTest {
   }
 
   @Test
+  void aFailoverWaitsUntilTheLeaderTooSeesThatANodeHasCaughtUp() {
+    Status behind = Status.INVALID_ARGUMENT.withDescription("a-1 has not caught up");
+    changeFailures.add(said(behind, ErrorCode.BAD_REQUEST));
+
+    assertThat(run("failover a --yes")).isZero();
+    assertThat(done).containsExactly("PROMOTE a-1", "PROMOTE a-2");
+  }
+
+  @Test
   void aMemberWhoseAdditionWasInterruptedIsRemovedAndRevoked() throws IOException {
     folder.certify(new NodeId("b-1", 1), "b.invalid");
 
@@ -225,7 +234,7 @@ class MemberCommandTest {
   private final class Leader extends TidemarkGrpc.TidemarkImplBase {
     @Override
     public void getStatus(StatusRequest request, StreamObserver<NodeStatus> replies) {
-      var status = NodeStatus.newBuilder().setNode("a-1").setLeader("a-1");
+      var status = NodeStatus.newBuilder().setNode("a-1").setLeader("a-1").setConfirmed(true);
       replies.onNext(status.setRole("leader").setWritable(true).build());
       replies.onCompleted();
     }
