@@ -12,6 +12,7 @@ import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.store.os.Trees;
 import io.tidemark.wire.v1.ChangeMemberRequest;
+import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.TransferLeaderRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -106,6 +107,7 @@ public final class LocalCluster implements AutoCloseable {
       cluster.await("the cluster to take writes", all, () -> cluster.nodes.isHealthy(all));
       if (options.lease.compareTo(ConsensusSettings.DEFAULT_LEASE) > 0) {
         cluster.pinLeader();
+        cluster.await("the voters to hear from each other", all, cluster::votersKnowEachOther);
       }
       if (options.announce) {
         cluster.announce();
@@ -313,6 +315,17 @@ public final class LocalCluster implements AutoCloseable {
     String leader = nodes.awaitLeader();
     var request = TransferLeaderRequest.newBuilder().setTo(leader).build();
     var _ = nodes.stub(leader, STARTUP).transferLeader(request);
+  }
+
+  /** A node goes by its peers' last greetings, which a long lease makes rare. */
+  private boolean votersKnowEachOther() {
+    List<String> voters = machines.stream().filter(Machine::votes).map(Machine::name).toList();
+    Collection<NodeStatus> answers = nodes.statuses(voters).values();
+    return answers.size() == voters.size()
+        && answers.stream()
+            .flatMap(own -> own.getReplicasList().stream())
+            .filter(peer -> voters.contains(peer.getName()))
+            .allMatch(peer -> peer.getReachable() && peer.getConfirmed());
   }
 
   /** Waits for a condition, but not for a node that has died. */
