@@ -113,10 +113,12 @@ class ArchiveOwnerIT {
 
   @Test
   void aRestoreNoticesALostEndAndARehearsalLeavesAnEmptiedPlaceEmpty() throws IOException {
-    try (var _ = options(1).archive(url("archive"), null).start()) {
+    try (var cluster = options(1).archive(url("archive"), null).start()) {
       shell.ok("tidemark put --dir old notes k first");
       shell.ok("tidemark archive sync --dir old");
+      cluster.process("east-1").pause();
       shell.ok("cp -r archive stale");
+      cluster.process("east-1").resume();
       shell.ok("tidemark put --dir old notes k second");
       shell.ok("tidemark archive sync --dir old");
     }
@@ -167,6 +169,7 @@ class ArchiveOwnerIT {
         cluster.process(node).stop();
         cluster.start(List.of(node));
       }
+      cluster.nodes().awaitHealthy(nodes);
       shell.ok("tidemark put --dir old notes k second");
       shell.ok("tidemark archive sync --dir old");
     }

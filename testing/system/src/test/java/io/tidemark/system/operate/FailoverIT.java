@@ -2,6 +2,7 @@ package io.tidemark.system.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -123,6 +125,7 @@ class FailoverIT {
     shell.eventually("tidemark member promote --dir c a-2", "a-2 votes");
     shell.ok("tidemark put --dir c notes k second");
     shell.eventually("tidemark get --dir c --node b-1 notes k --view linearizable", "second");
+    awaitOnDisk("b-1");
     nodes.get("b-1").close();
     shell.ok("tidemark replace --dir c --force a-2 127.0.0.1:" + (port + 9));
     lose("a-2");
@@ -143,6 +146,18 @@ class FailoverIT {
     shell.ok("tidemark cert confirm-revocations --dir c");
     assertThat(shell.ok("tidemark get --dir c notes k --view linearizable")).contains("second");
     shell.eventually("tidemark compare --dir c", "3 of 3");
+  }
+
+  /** A node serves what a majority has committed, which its own disk may still lack. */
+  private void awaitOnDisk(String node) throws IOException {
+    Inventory cluster = Inventory.read(folder.resolve("c"));
+    try (var admin = new Nodes(() -> cluster)) {
+      long applied = admin.awaitStatus(node).getApplied().getSeqno();
+      Await.until(
+          "the disk of " + node,
+          Duration.ofMinutes(2),
+          () -> admin.awaitStatus(node).getDurable().getSeqno() >= applied);
+    }
   }
 
   private void lose(String node) throws IOException {

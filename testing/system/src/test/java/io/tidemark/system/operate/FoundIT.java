@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Status.Code;
+import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
@@ -31,6 +33,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -131,6 +134,7 @@ class FoundIT {
   void aRestoreIsFoundedAsAChildOfItsHistoryAndNeverOnEmptyNodes() throws IOException {
     start("prod/a-1", "prod/a-2"); // In place, where init has written the order.
     shell.eventually("tidemark put --dir prod notes k kept", "Committed");
+    shell.eventually("tidemark get --dir prod --node a-1 notes k --view linearizable", "kept");
     String parent = statusOf("prod").getHistory();
     assertThat(shell.ok("tidemark found --dir prod")).contains("founded already", parent);
     shell.ok("tidemark backup --dir prod saved");
@@ -214,7 +218,20 @@ class FoundIT {
     var signature = ByteString.copyFrom(signer.signStatement(order.text()));
     var request = FoundRequest.newBuilder().setOrder(order.text()).setSignature(signature).build();
     try (Nodes nodes = connect("prod")) {
+      Await.until("an answer to the order", Duration.ofMinutes(2), () -> takes(request, nodes));
+    }
+  }
+
+  /** Throws a refusal. A node that takes an order opens its port again, and may lose the reply. */
+  private static boolean takes(FoundRequest request, Nodes nodes) {
+    try {
       var _ = nodes.stub("a-1", Duration.ofMinutes(1)).found(request);
+      return true;
+    } catch (StatusRuntimeException e) {
+      if (Set.of(Code.INVALID_ARGUMENT, Code.PERMISSION_DENIED).contains(e.getStatus().getCode())) {
+        throw e;
+      }
+      return false;
     }
   }
 

@@ -13,6 +13,7 @@ import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.config.Logbooks;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.identity.Credential;
+import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.RecoverRequest;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -48,6 +49,7 @@ class LostMajorityIT {
       cluster.replaceMachine("west-1");
       cluster.start(List.of("west-1"));
       shell.eventually(READ, "second");
+      cluster.nodes().awaitHealthy(cluster.file().names());
 
       // Two disks of three are emptied, and then all three.
       wipe(cluster, List.of("east-1", "central-1"));
@@ -72,7 +74,7 @@ class LostMajorityIT {
       Await.until(
           "east-1 to miss west-1",
           Duration.ofMinutes(1),
-          () -> cluster.nodes().status("east-1").orElseThrow().getFailuresSurvivable() == 0);
+          () -> missesWest(cluster.nodes().awaitStatus("east-1")));
 
       cluster.process("east-1").stop();
       cluster.powerOff("east-1");
@@ -185,6 +187,13 @@ class LostMajorityIT {
       assertThat(shell.run("tidemark status --dir c").output())
           .containsPattern("east-1 +rejoined +voting +.*has seen it hold " + lost);
     }
+  }
+
+  /** The margin is also gone while only the other node misses it, which is no outage yet. */
+  private static boolean missesWest(NodeStatus status) {
+    return status.getFailuresSurvivable() == 0
+        && status.getReplicasList().stream()
+            .noneMatch(peer -> peer.getName().equals("west-1") && peer.getReachable());
   }
 
   /** Shortens the segment that holds the text, so that it looks like a write that was torn. */

@@ -108,8 +108,13 @@ class LostRevocationIT {
         refusedAfterTheCommand.put(node, refusedBy(cluster, node));
       }
       String scan = "tidemark scan --dir c sys.revoked --view linearizable";
-      shell.eventually(scan, "name/leaver");
-      table = shell.ok(scan);
+      table =
+          shell
+              .eventually(
+                  scan,
+                  "the table",
+                  result -> result.exitCode() == 0 && result.output().contains("name/leaver"))
+              .output();
 
       shell.eventually("tidemark status --dir c", CONFIRM);
       statusWhileClosed = shell.run("tidemark status --dir c");

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -128,17 +129,25 @@ class MembersIT {
     nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/a-1/node.toml"));
     shell.eventually("tidemark put --dir c notes k first", "Committed");
     shell.ok("tidemark member add --dir c b-1 b=127.0.0.1:" + (port + 3));
-    shell.ok("cp -a c old");
+    shell.copyWithoutData("c", "old");
     shell.ok("tidemark replace --dir c b-1 127.0.0.1:" + (port + 6));
     nodes.add(shell.start(Shell.PATIENTLY + "tidemark start c/b-1/node.toml"));
     shell.eventually("tidemark get --dir c --node b-1 notes k", "first");
 
-    assertThat(shell.ok("tidemark status --dir old")).doesNotContain("no answer");
+    Pattern answer = Pattern.compile("b-1 +b +follower");
+    assertThat(
+            shell
+                .eventually(
+                    "tidemark status --dir old",
+                    "an answer of b-1",
+                    result -> answer.matcher(result.output()).find())
+                .succeeded())
+        .doesNotContain("no answer");
     assertThat(shell.ok("tidemark compare --dir old")).contains("2 of 2");
     assertThat(shell.run("tidemark replace --dir old b-1 127.0.0.1:" + (port + 9)).output())
         .contains("b-1 is running");
 
-    shell.ok("tidemark member promote --dir old b-1");
+    shell.eventually("tidemark member promote --dir old b-1", "b-1 votes:");
     shell.eventually("tidemark transfer-leader --dir old b-1", "b-1 leads");
     assertThat(shell.ok("tidemark drain --dir old a-1")).contains("a-1 is drained");
   }

@@ -57,7 +57,7 @@ class OperateIT {
     String read =
         "curl -sS --cacert c/certs/ca.pem --cert %1$s.pem --key %1$s.key https://127.0.0.1:%2$d/v1/kv/notes/bank%%2Fk";
     shell.eventually(read.formatted("old", port), "\"value\"");
-    shell.ok(lastLine(shell.ok("tidemark cert rotate --dir c bank")));
+    shell.ok(adviceIn(shell.ok("tidemark cert rotate --dir c bank")));
     shell.eventually(read.formatted("old", port), "revoked");
     shell.eventually(read.formatted("c/certs/bank", port), "\"value\"");
 
@@ -65,8 +65,8 @@ class OperateIT {
         .contains("did not issue bnak");
 
     // A node's old certificate can be revoked only once the node has taken up the new one.
-    shell.ok("cp -r c office");
-    String retire = lastLine(shell.ok("tidemark cert rotate --dir office a-1"));
+    shell.copyWithoutData("c", "office");
+    String retire = adviceIn(shell.ok("tidemark cert rotate --dir office a-1"));
     assertThat(shell.run(retire).output()).contains("a-1 still uses this certificate");
     shell.ok("cp office/a-1/node.key office/a-1/node.pem c/a-1/");
     shell.eventually(retire, "revoked at");
@@ -156,7 +156,8 @@ class OperateIT {
     assertThat(start.output()).contains("'budget.memroy' is unknown");
   }
 
-  private static String lastLine(String output) {
-    return output.lines().toList().getLast();
+  /** The command that a rotation ends with. A warning about the audit trail may follow it. */
+  private static String adviceIn(String output) {
+    return output.lines().filter(line -> line.startsWith("  tidemark ")).findFirst().orElseThrow();
   }
 }

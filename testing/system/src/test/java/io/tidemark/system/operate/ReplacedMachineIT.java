@@ -51,6 +51,7 @@ class ReplacedMachineIT {
     shell.ok("cp -r old new");
     start("old/a-1", "old/a-2", "old/a-3");
     shell.eventually("tidemark put --dir old notes k first", "Committed");
+    shell.eventually("tidemark status --dir old", "1 more failure");
 
     shell.eventually("tidemark transfer-leader --dir old a-1", "a-1 leads");
     kill("old/a-3");

@@ -123,6 +123,13 @@ public record Shell(Path folder) {
     return run(command).succeeded();
   }
 
+  /** Copies a cluster's folder without the nodes' data, whose files come and go while they run. */
+  public void copyWithoutData(String from, String to) throws IOException {
+    ok(
+        "sh -c 'mkdir %2$s && tar -C %1$s --exclude data -c . | tar -C %2$s -x'"
+            .formatted(from, to));
+  }
+
   /**
    * Runs a command that must fail when its time is up, and say {@code why}. A slow machine may not
    * get that far in time, so it is then given twice as long. Every run must fail.

@@ -229,10 +229,11 @@ class StateTransferIT {
       assertThat(stale.exit() != 0 || versionIn(stale).compareTo(paid) >= 0)
           .as(stale.output())
           .isTrue();
-      assertThat(versionIn(run("backup", folder.resolve("new"), "--json", "--dir", root)))
-          .isGreaterThanOrEqualTo(paid);
+      // Before the next backup, whose row in the audit trail lets that version leave the history.
       assertThat(run("compare", "--at", paid, "--timeout", 5, "--dir", root).output())
           .contains("2 of 3", "incomplete");
+      assertThat(versionIn(run("backup", folder.resolve("new"), "--json", "--dir", root)))
+          .isGreaterThanOrEqualTo(paid);
     }
   }
 

@@ -54,8 +54,8 @@ class TrustIT {
     try (var _ = start("c/a-1");
         var _ = start("c/a-2");
         var _ = start("c/a-3")) {
-      shell.eventually("tidemark status --dir c", "1 more failure");
-      status = shell.ok("tidemark status --dir c");
+      status =
+          shell.eventually("tidemark status --dir c", "all three", TrustIT::showsAllThree).output();
       shell.ok("tidemark cert issue --dir c eve --role auditor");
       shell.ok("tidemark cert issue --dir c north");
       shell.ok(
@@ -83,7 +83,7 @@ class TrustIT {
       shell.ok("tidemark backup --dir c early");
       shell.ok("tidemark archive sync --dir c");
 
-      shell.ok("sh -c 'mkdir stale && tar -C c --exclude data -c . | tar -C stale -x'");
+      shell.copyWithoutData("c", "stale");
       shell.ok("tidemark key wrap --dir c --command kms");
       String newest =
           Json.MAPPER
@@ -95,10 +95,22 @@ class TrustIT {
       rotationFromAnOldCopy = shell.run("tidemark key rotate --dir stale");
       shell.ok("tidemark put --dir c notes k after-the-rotation");
       shell.ok("tidemark backup --dir c late");
-      shell.ok("tidemark export --dir c --as eve extract");
-      shell.ok("tidemark archive sync --dir c");
+      // A client of several nodes resends to another if one is slow, and each records the request.
+      shell.ok("tidemark export --dir c --as eve --node a-1 extract");
       trail = trailOf("c", "export");
+      shell.ok("tidemark archive sync --dir c");
     }
+  }
+
+  private static boolean showsAllThree(Shell.Result status) {
+    return status.exitCode() == 0
+        && status.output().contains("1 more failure")
+        && status
+                .output()
+                .lines()
+                .filter(row -> row.matches("a-. +a +(leader|follower) .*"))
+                .count()
+            == 3;
   }
 
   @AfterAll
@@ -233,8 +245,8 @@ class TrustIT {
 
   private static List<JsonNode> trailOf(String cluster, String lastAct) throws IOException {
     String command = "tidemark audit-log --json --as eve --no-heads --dir " + cluster;
-    shell.eventually(command, "\"act\":\"" + lastAct + "\"");
-    return Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(shell.ok(command)).readAll();
+    String rows = shell.eventually(command, "\"act\":\"" + lastAct + "\"");
+    return Json.MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(rows).readAll();
   }
 
   private static Shell.Job start(String node) throws IOException {

@@ -1,7 +1,5 @@
 package io.tidemark.system.operate;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.founding.HistoryPin;
@@ -25,8 +23,9 @@ class UpgradedFolderIT {
       String said = shell.ok("tidemark cert issue --dir . newcomer");
 
       // On a busy machine the node may not answer in time, and then the command must say so.
-      assertThat(said + shell.ok("tidemark scan --dir . sys.audit"))
-          .containsAnyOf("cert_issue", "not in the audit trail yet");
+      if (!said.contains("not in the audit trail yet")) {
+        shell.eventually("tidemark scan --dir . sys.audit", "cert_issue");
+      }
     }
   }
 }
