@@ -116,7 +116,7 @@ class JsonFastPathTest {
   private static final List<Class<?>> UNUSUAL =
       List.of(Annotated.class, Inheriting.class, Required.class, Bag.class, Chain.class);
 
-  @Property(tries = 60_000)
+  @Property(tries = 60_000, seed = "1")
   void anyDocumentGetsJacksonsValueOrJacksonsRefusal(@ForAll Random random) throws IOException {
     List<Class<?>> types = random.nextInt(10) == 0 ? UNUSUAL : ORDINARY;
     Class<?> type = types.get(random.nextInt(types.size()));

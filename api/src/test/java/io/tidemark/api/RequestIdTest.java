@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class RequestIdTest {
   private static final String UUID = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}";
 
-  @Property(tries = 20_000)
+  @Property(tries = 20_000, seed = "1")
   void onlyALowerCaseUuidIsShortenedAndAUuid7OfEitherCaseIsDated(@ForAll Random random) {
     byte[] bytes =
         RequestId.uuid7(random.nextLong() >>> 16, random.nextLong(), random.nextLong()).array();

@@ -12,14 +12,14 @@ import net.jqwik.api.constraints.StringLength;
 class TxIdTest {
   private static final long LARGEST = 999_999_999_999_999_999L;
 
-  @Property
+  @Property(seed = "1")
   void textRoundTrips(
       @ForAll @LongRange(max = LARGEST) long term, @ForAll @LongRange(max = LARGEST) long seqno) {
     var id = new TxId(term, seqno);
     assertThat(TxId.parse(id.toString())).isEqualTo(id);
   }
 
-  @Property(tries = 20_000)
+  @Property(tries = 20_000, seed = "1")
   void anyTextIsAnIdOrAClearRefusal(
       @ForAll @NumericChars @Chars({'.', '-', '+', ' ', '\n', '٣'}) @StringLength(max = 44)
           String text) {

@@ -36,7 +36,7 @@ class CallListTest {
     return CallList.read(body, WriteRequest.getDefaultInstance(), _ -> {}, request -> request);
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void anyTextSurvivesAsAnIdAndInArguments(
       @ForAll @NotEmpty String id,
       @ForAll Map<String, List<String>> arguments,

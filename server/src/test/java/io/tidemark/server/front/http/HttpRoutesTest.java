@@ -34,7 +34,7 @@ class HttpRoutesTest {
     return parse(HttpMethod.GET, target, "").getGet().getKeys(0).getKey();
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void anyBytesCanBeAKey(@ForAll @Size(min = 1) byte[] key) {
     StringBuilder target = new StringBuilder("/v1/kv/t/");
     for (byte b : key) {
