@@ -111,7 +111,7 @@ class GuardTest {
 
   @Test
   void aFunctionThatIsAlwaysSlowIsSuspendedToo() {
-    var guard = new Guard("f", GuardedApplication.TIME_LIMIT, System::nanoTime);
+    var guard = new Guard("f", GuardedApplication.TIME_LIMIT, nanos::get);
     Duration each = GuardedApplication.TIME_LIMIT.dividedBy(10);
     int calls = 0;
     while (calls < 20
@@ -120,7 +120,8 @@ class GuardTest {
                     guard.call(
                         LOADER,
                         _ -> {
-                          Uninterruptibles.sleepUninterruptibly(each);
+                          sleepBesidesPauses(each);
+                          nanos.addAndGet(each.toNanos());
                           return true;
                         }))
             == null) {
@@ -128,6 +129,16 @@ class GuardTest {
     }
 
     assertThat(calls).as("calls before the first refusal").isLessThan(20);
+  }
+
+  /** A guard does not charge a pause of the process, so a part that meets one is slept again. */
+  private static void sleepBesidesPauses(Duration time) {
+    Duration part = time.dividedBy(4);
+    for (int slept = 0; slept < 4; ) {
+      long startNanos = System.nanoTime();
+      Uninterruptibles.sleepUninterruptibly(part);
+      slept += System.nanoTime() - startNanos < 2 * part.toNanos() ? 1 : 0;
+    }
   }
 
   /** It has the lowest priority, on a processor that another thread keeps busy. */

@@ -17,6 +17,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.server.peer.TestNetwork;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.StoredVersion;
 import io.tidemark.store.data.Space;
@@ -376,11 +377,14 @@ class JarLibraryTest {
     assertThat(running.additions()).isEqualTo(3);
   }
 
+  /** The JIT keeps the classes that it has met for as long as it compiles. */
   private static void assertCollected(WeakReference<?> reference) {
-    for (int collections = 0; collections < 20 && !reference.refersTo(null); collections++) {
-      System.gc();
-    }
-    assertThat(reference.get()).as("what is left of the first version").isNull();
+    TestNetwork.await(
+        "nothing is left of the first version",
+        () -> {
+          System.gc();
+          return reference.refersTo(null);
+        });
   }
 
   private WeakReference<ClassLoader> firstOfThreeVersions(JarLibrary running, String saleSource)

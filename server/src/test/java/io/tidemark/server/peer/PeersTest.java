@@ -366,7 +366,9 @@ class PeersTest {
           }
         }
       }
-      await("a is gone", () -> !b.isConnected("a", Lane.CONTROL));
+      // Each lane's thread notices by itself, and a call on a closed connection is in doubt.
+      await(
+          "a is gone", () -> !b.isConnected("a", Lane.CONTROL) && !b.isConnected("a", Lane.CALLS));
     }
   }
 

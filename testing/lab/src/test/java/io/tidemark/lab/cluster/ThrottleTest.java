@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.admin.Await;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -27,7 +29,12 @@ class ThrottleTest {
     try (var _ = new Throttle(busy.pid(), 0.05)) {
       awaitCores(0.04, 0.06);
     }
-    awaitCores(0.15, 2);
+    // How much it then gets depends on the machine's load, but it is always ready to run.
+    Path status = Path.of("/proc/" + busy.pid() + "/status");
+    for (int look = 0; look < 100; look++) {
+      assertThat(Files.readAllLines(status)).contains("State:\tR (running)");
+      Await.sleep(Duration.ofMillis(10));
+    }
   }
 
   @Test
