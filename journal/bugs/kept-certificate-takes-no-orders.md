@@ -18,4 +18,7 @@ Kind: availability. State: fixed, unless no follower has a certificate that the 
 | Going by the followers' status alone | They name their leader, and the machine that replaced a revoked one has its name |
 | `recover` strikes the revocation from the folder | Other copies of the folder would keep it, and so would this one after a recovery through the API |
 
+**The same belief elsewhere.** `replace` and `member remove` revoked only what the folder had not, and so left such a certificate valid while they said that it was revoked. They now also go by `sys.revoked`, if they can read it.
+The test is `MemberCommandTest.aCertificateThatARecoveryHasKeptIsRevokedAgainWhenItsNodeLeaves`, seen to fail without that. `cert list` still calls the certificate revoked while it is in use.
+
 **What is left.** With no such follower, as in a cluster of one, the node first needs a new certificate from `cert rotate`.

@@ -1,10 +1,13 @@
 package io.tidemark.cli.operate;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.api.Principal;
+import io.tidemark.api.Row;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.provenance.SignatureRecord;
 import java.io.IOException;
@@ -16,6 +19,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The certificates that a cluster's folder has issued. One that is replaced or revoked is copied to
@@ -44,6 +49,7 @@ final class Register {
   private final Inventory cluster;
   private final ClusterFolder folder;
   private final Path certs;
+  private @Nullable Set<String> revokedInCluster;
 
   Register(Inventory cluster, ClusterFolder folder) {
     this.cluster = cluster;
@@ -65,12 +71,19 @@ final class Register {
         .toList();
   }
 
-  /** Goes by the role too, as a client may have a node's name. */
+  /**
+   * Goes by the role too, as a client may have a node's name. A certificate that a recovery has
+   * kept in use counts as unrevoked after {@link #catchUp}.
+   */
   List<Entry> unrevokedOf(Principal holder) throws IOException {
     return entries().stream()
-        .filter(
-            entry -> entry.identity().principal().equals(holder) && entry.state() != State.REVOKED)
+        .filter(entry -> entry.identity().principal().equals(holder) && !isRevoked(entry))
         .toList();
+  }
+
+  private boolean isRevoked(Entry entry) {
+    return entry.state() == State.REVOKED
+        && (revokedInCluster == null || revokedInCluster.contains(entry.identity().serial()));
   }
 
   /** Notes that the certificate in {@code file} is now replaced, or revoked. */
@@ -91,7 +104,9 @@ final class Register {
    */
   void catchUp(Nodes nodes) {
     try {
-      SignatureRecord.beside(Path.of(cluster.ca())).noteTable(nodes.revocations());
+      List<Row> rows = nodes.revocations();
+      revokedInCluster = rows.stream().map(row -> row.key().asUtf8()).collect(toSet());
+      SignatureRecord.beside(Path.of(cluster.ca())).noteTable(rows);
     } catch (IOException | StatusRuntimeException e) {
       System.err.println(
           "tidemark: warning: the earlier revocations were not copied to the cluster's folder: "

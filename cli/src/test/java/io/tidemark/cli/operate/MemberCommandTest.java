@@ -153,6 +153,28 @@ class MemberCommandTest {
     assertThat(done).containsExactly("PROMOTE a-1", "PROMOTE a-2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {REPLACE, "member remove a-2"})
+  void aCertificateThatARecoveryHasKeptIsRevokedAgainWhenItsNodeLeaves(String command)
+      throws IOException {
+    String serial = folder.serial("a-2");
+    assertThat(run("cert revoke --force --serial " + serial)).isZero();
+    done.clear();
+
+    assertThat(run(command)).isZero();
+    assertThat(done).containsOnlyOnce("revoke " + serial);
+  }
+
+  @Test
+  void aCertificateThatTheClusterHasRevokedIsNotRevokedAgain() throws IOException {
+    assertThat(run("cert revoke --force --serial " + folder.serial("a-2"))).isZero();
+    revoked.add(folder.serial("a-2"));
+    done.clear();
+
+    assertThat(run("member remove a-2")).isZero();
+    assertThat(done).containsExactly("REMOVE a-2");
+  }
+
   @Test
   void aMemberWhoseAdditionWasInterruptedIsRemovedAndRevoked() throws IOException {
     folder.certify(new NodeId("b-1", 1), "b.invalid");
