@@ -3,9 +3,11 @@ package io.tidemark.lab.drill;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.api.TxStatus;
 import io.tidemark.lab.history.Event;
+import io.tidemark.lab.history.probe.Probes;
 import io.tidemark.lab.load.report.Figures;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -31,7 +33,19 @@ final class Failover {
   }
 
   private static void cutOff(Stage stage) throws IOException {
-    lose(stage, "cut_off", leader -> stage.network.partition(List.of(leader)));
+    Probes probes = stage.trial.probes;
+    var attempt = new AtomicReference<Event.Attempt>();
+    lose(
+        stage,
+        "cut_off",
+        leader -> {
+          stage.network.partition(List.of(leader));
+          // At once, as the probes' own writes may all be waiting for a commit.
+          attempt.set(probes.line(leader).write(probes.newWrite(), false));
+        });
+    if (attempt.get() instanceof Event.Issued doomed) {
+      probes.line(doomed.span().node()).ask(doomed.id(), true);
+    }
   }
 
   private static boolean sawAnInvalidId(Stage stage) {
