@@ -82,9 +82,9 @@ When the disks filled, commits stopped and no node died. RocksDB's Java listener
 
 `audit --cold` at 40,000 a second failed no audit, and the writes' p99 wait grew 1.05 times, and their excess 1.6 times. But the 2.5 GB of data fitted in memory, so **that was no cold run,** and the question stays open.
 
-## The second visit's questions
+## The second visit
 
-These too need seven disks and more than 32 cores:
+These questions too need seven disks and more than 32 cores:
 
 1. Does `drill design-size` pass on 300 million keys at 90,000 a second, once the empty replica copies the state and rests its cache until it serves?
 2. On that data, what do a restarted follower, a starved follower and a starved leader cost, and how long does `compare` take?

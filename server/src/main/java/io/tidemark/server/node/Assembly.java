@@ -169,7 +169,7 @@ final class Assembly implements AutoCloseable {
               .withWallClockDoubt(clock::doubt)
               .withUndatedIdsRefusedTo(undatedIds::refuses)
               .withOnlyRelease(() -> isOnlyRelease)
-              .withRecordIndexes(indexing.indexes()::viewOf);
+              .withRecordIndexes(indexing.indexes());
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       var signer =
           new HeadSigner(

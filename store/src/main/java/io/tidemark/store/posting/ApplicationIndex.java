@@ -39,6 +39,8 @@ final class ApplicationIndex implements AutoCloseable {
   /** Every transaction up to this one has been looked at. */
   private long examined;
 
+  private volatile boolean isBehind = true;
+
   /** Takes up the folder's files. Those that it no longer needs go to {@code closeLater}. */
   ApplicationIndex(
       Application application,
@@ -67,6 +69,16 @@ final class ApplicationIndex implements AutoCloseable {
 
   long examined() {
     return examined;
+  }
+
+  /** Notes whether it has come as far as this transaction, which it should have. */
+  void compareWith(long dueSeqno) {
+    isBehind = examined < dueSeqno;
+  }
+
+  /** What the last such comparison found. Any thread may ask. */
+  boolean isBehind() {
+    return isBehind;
   }
 
   /** The index for a version, or null if it has nothing of that, or lacks its oldest rows. */

@@ -12,6 +12,7 @@ import io.tidemark.store.TablePast;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.txn.TransactionOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,10 +32,10 @@ import org.slf4j.LoggerFactory;
  * reads whatever it has missed from the log, or else from the engine, so it never holds the store
  * up.
  *
- * <p>One thread calls {@link #step}, and any may call {@link #viewOf}. A failure, as of the disk or
- * of an application's code, only closes that index for a while. Queries then scan the rows.
+ * <p>One thread calls {@link #step}, and any may ask for a query. A failure, as of the disk or of
+ * an application's code, only closes that index for a while. Queries then scan the rows.
  */
-public final class RecordIndexes implements AutoCloseable {
+public final class RecordIndexes implements TransactionOptions.IndexFinder, AutoCloseable {
   /** Where a node has them, in its data folder. */
   public static final String FOLDER_NAME = "record-index";
 
@@ -94,12 +95,24 @@ public final class RecordIndexes implements AutoCloseable {
   }
 
   /** An application's index for a query on this snapshot, or null if none can be used now. */
+  @Override
   public @Nullable RecordIndex viewOf(Application application, Snapshot snapshot) {
-    ApplicationIndex index = commits.isStale() ? null : indexes.get(application.name());
-    return index == null || !index.application().equals(application)
+    ApplicationIndex index = openIndexOf(application);
+    return index == null
         ? null
         : index.view(
             snapshot.retired().through().seqno(), snapshot.committedPart().version().seqno());
+  }
+
+  @Override
+  public boolean isBuilding(Application application) {
+    ApplicationIndex index = openIndexOf(application);
+    return index == null ? application.recordIndexer() != null : index.isBehind();
+  }
+
+  private @Nullable ApplicationIndex openIndexOf(Application application) {
+    ApplicationIndex index = commits.isStale() ? null : indexes.get(application.name());
+    return index != null && index.application().equals(application) ? index : null;
   }
 
   /** Does a slice of work, and says whether an index has more to rebuild at once. */
@@ -149,13 +162,14 @@ public final class RecordIndexes implements AutoCloseable {
       rebuilt = catchUp(index);
       index.add(batches);
     }
+    index.compareWith(due);
     // Merging gets as much time as adding took, or a rebuild would leave ever more files.
     long nowNanos = clock.getAsLong();
     long untilNanos = nowNanos + Math.max(MERGE_TURN_NANOS, nowNanos - startNanos);
     while (index.mergeSlice() && clock.getAsLong() - untilNanos < 0) {
       // The slice has done the work.
     }
-    return rebuilt && index.examined() < due;
+    return rebuilt && index.isBehind();
   }
 
   /**

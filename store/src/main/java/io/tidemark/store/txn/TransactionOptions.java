@@ -35,7 +35,12 @@ public record TransactionOptions(
   /** Finds an application's index of its record, for a query on one version. */
   @FunctionalInterface
   public interface IndexFinder {
-    @Nullable RecordIndex find(Application application, Snapshot version);
+    @Nullable RecordIndex viewOf(Application application, Snapshot version);
+
+    /** Whether the index lacks rows that it will have later, so that a query must scan those. */
+    default boolean isBuilding(Application application) {
+      return false;
+    }
   }
 
   public static final TransactionOptions DEFAULT =

@@ -278,7 +278,13 @@ final class TransactionContext implements StoredTransaction {
   @Override
   public @Nullable RecordIndex recordIndex(Table table) {
     Application owner = ownerForQuery(table);
-    return owner == null ? null : options.recordIndexes().find(owner, snapshot);
+    if (owner == null) {
+      return null;
+    }
+    if (options.recordIndexes().isBuilding(owner)) {
+      reads.noteUnfinishedIndex();
+    }
+    return options.recordIndexes().viewOf(owner, snapshot);
   }
 
   @Override

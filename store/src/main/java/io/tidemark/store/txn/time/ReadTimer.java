@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Times one run's reads of the store, to tell a procedure that is too slow from a disk that has
- * stalled. The first is the request's final answer, and the second says nothing of the request. The
- * run's thread reads through it, and any thread may ask for its verdict.
+ * stalled or an index that is not built yet. The first is the request's final answer, and the
+ * others say nothing of the request. The run's thread reads through it, and any thread may ask for
+ * its verdict.
  */
 public final class ReadTimer {
   /** A read that takes longer is a stall. A working disk is slow only by the number of reads. */
@@ -26,13 +27,23 @@ public final class ReadTimer {
   private final AtomicLong readingSinceNanos = new AtomicLong(IDLE);
 
   private volatile long stalledNanos;
+  private volatile boolean lackedIndex;
 
   public ReadTimer(TransactionOptions options) {
     this.options = options;
   }
 
+  /** The run has asked for an index of the record that this node is still building. */
+  public void noteUnfinishedIndex() {
+    lackedIndex = true;
+  }
+
   /** The refusal of a run that is past its time limit. */
   public TidemarkException overdue(String what) {
+    if (lackedIndex) {
+      return TidemarkException.unavailable(
+          "this node is still indexing the record, and so was too slow for " + what);
+    }
     long sinceNanos = readingSinceNanos.get();
     long stalled = stalledNanos + (sinceNanos == IDLE ? 0 : stallSince(sinceNanos));
     return stalled > options.timeLimit().toNanos() / 2

@@ -23,6 +23,7 @@ import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.RunClock;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Preparer;
@@ -56,6 +57,9 @@ final class IndexedLedger
   /** How long each of those reads takes. */
   Duration archiveDelay = Duration.ZERO;
 
+  /** How much time passes for a procedure whenever it looks at the clock. */
+  Duration slowness = Duration.ZERO;
+
   /** How far the archive says that it has given rows up. */
   long givenUpSeqno;
 
@@ -65,8 +69,9 @@ final class IndexedLedger
   private final int postingsInRun;
   private final Sequencer<Boolean> sequencer;
   private final Preparer scanning;
-  private final Preparer indexed;
+  private final TransactionOptions options;
   private final NavigableMap<Long, TxBatch> log = new TreeMap<>();
+  private Preparer indexed;
   private long nanos;
 
   IndexedLedger(Engine engine, Path folder, int postingsInRun) {
@@ -75,12 +80,25 @@ final class IndexedLedger
     this.postingsInRun = postingsInRun;
     store = new Store(engine, WindowLimits.defaults());
     sequencer = new Sequencer<>(store, 1, this);
-    var options = TransactionOptions.DEFAULT.withClocks(() -> now, () -> 0);
+    options = TransactionOptions.DEFAULT.withClocks(() -> now, new SlowClock());
     scanning = new Preparer(catalog, options);
-    indexed =
-        new Preparer(
-            catalog, options.withRecordIndexes((app, version) -> indexes.viewOf(app, version)));
     openIndex();
+  }
+
+  /** Its reads of the store take no time, so none of them counts as a stall of the disk. */
+  private final class SlowClock implements RunClock {
+    private long runNanos;
+
+    @Override
+    public long getAsLong() {
+      runNanos += slowness.toNanos();
+      return runNanos;
+    }
+
+    @Override
+    public long roughNanos() {
+      return 0;
+    }
   }
 
   /** As at the start of a node. */
@@ -93,6 +111,7 @@ final class IndexedLedger
             catalog,
             () -> nanos,
             postingsInRun);
+    indexed = new Preparer(catalog, options.withRecordIndexes(indexes));
   }
 
   long indexedThrough() {

@@ -2,12 +2,15 @@ package io.tidemark.lab.statement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Capture;
@@ -82,6 +85,32 @@ class IndexedStatementsTest {
         assertSame(anyQuery(), i % 2 == 0 ? versions.getLast() : pick(versions));
       }
     }
+  }
+
+  @Test
+  void aStatementThatRunsOutOfTimeMayBeAskedAgainUntilTheIndexIsBuilt() {
+    start(1, 100);
+    trade(300);
+    assertThat(refusalOfASlowStatement()).as("not opened").isEqualTo(ErrorCode.UNAVAILABLE);
+
+    // These commits have not reached the engine, from which a new index is built.
+    ledger.indexes.close();
+    ledger.openIndex();
+    var _ = ledger.indexes.step();
+    assertThat(refusalOfASlowStatement()).as("behind").isEqualTo(ErrorCode.UNAVAILABLE);
+
+    ledger.index();
+    assertThat(refusalOfASlowStatement()).as("built").isEqualTo(ErrorCode.PROCEDURE_FAILED);
+  }
+
+  private ErrorCode refusalOfASlowStatement() {
+    var query = new Statements.Query(null, "a", null, null, null, null, null);
+    ledger.slowness = Duration.ofSeconds(1);
+    TidemarkException refusal =
+        catchThrowableOfType(
+            TidemarkException.class, () -> ledger.page(query, ledger.store.head(), true));
+    ledger.slowness = Duration.ZERO;
+    return refusal.code();
   }
 
   @Test
