@@ -40,7 +40,7 @@
     <protobuf.version>4.36.2</protobuf.version>
     <grpc.version>1.85.1</grpc.version>
     <argLine>-Djqwik.reporting.onlyFailures=true -Djqwik.database=target/jqwik-database --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-    <clusters>0.25C</clusters>
+    <clusters>0.2C</clusters>
     <!-- bin/check lints in another folder, while the tests run on what is in this one. -->
     <buildFolder>target</buildFolder>
     <!-- Declines are stackless exceptions, made to be shared as constants. -->
@@ -327,7 +327,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- Each test class starts a cluster of its own, and one runs for every four cores. -->
+          <!-- Each test class starts a cluster of its own, and one runs for every five cores. -->
           <forkCount>${clusters}</forkCount>
           <reuseForks>false</reuseForks>
           <argLine>${argLine} "@${maven.multiModuleProjectDirectory}/testing/lab/src/main/resources/io/tidemark/lab/cluster/brief.options"</argLine>

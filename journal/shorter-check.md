@@ -1,6 +1,6 @@
 # A shorter check
 
-**Decided:** the linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first. Maven runs without the optimising compiler, and the tests on real nodes use it only for the cipher and the hottest code. Twelve clusters run at once on 32 cores.
+**Decided:** the linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first. Maven runs without the optimising compiler, and the tests on real nodes use it only for the cipher and the hottest code. Six clusters run at once on 32 cores.
 **Still holds:** yes. The aim was half the time, and it was missed, since processor time limits the check.
 **Superseded by:** nothing.
 
@@ -36,7 +36,7 @@ That is 780 s of 32 cores, though a saturated machine inflates such figures. No 
 
 ## Why eight clusters stayed at first
 
-There are twelve since the second round below, after which all 88 classes passed with twelve in 14.5 minutes, beside other work at a load of 110.
+The second round below went to twelve, after which all 88 classes passed with twelve in 14.5 minutes, beside other work at a load of 110.
 
 With 12 on an otherwise quiet machine, the load was 110 to 130, each class took about a third longer, and the whole was no quicker. `DamagedRecordIT` ran out of time there, waiting for its archive to take 280 MB.
 At a load of over 200, so did `LogArchiveIT`, and `ProceduresIT` [lost a second node](bugs/resent-call-kills-two-nodes.md) to its runaway call.
@@ -111,3 +111,9 @@ That check ran twelve clusters at once, beside other work, at a load of 100 to 3
 The closest any came to its time limit was 318 s of 400, in `LogArchiveIT`, for a test that takes 100 s on cores of its own.
 
 In the next such check that test ran out of its time. Twelve clusters had saved about 150 s, but a check that fails by chance costs far more, so it runs eight again.
+
+## Six clusters
+
+With eight, the check of 0.5.0 still failed in five runs of six, each time in another test. Most of [those races](steady-tests.md) needed a thread that was kept waiting.
+In the check's first minutes, beside other builds, some thread waited for a core 60% of the time, and those are the minutes in which the longest classes run. So it now runs six clusters.
+That mends no race, and makes the check longer. The races themselves were hunted at the old load and above it.
