@@ -26,7 +26,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -134,16 +136,16 @@ public final class Rig implements AutoCloseable {
     engine = open();
   }
 
-  /** Copies what a killed process would leave. Starts over if background work moves a file. */
+  /** Copies what a killed process would leave. Starts over if background work changes a file. */
   Path filesOnDisk(Path target) throws IOException {
     Path copy = Files.createDirectories(target.resolve("db"));
     while (true) {
-      List<Path> files = MoreFiles.listFiles(folder.resolve("db"));
       try {
-        for (Path file : files) {
+        Map<Path, Long> sizes = fileSizes();
+        for (Path file : sizes.keySet()) {
           Files.copy(file, copy.resolve(file.getFileName()));
         }
-        if (files.equals(MoreFiles.listFiles(folder.resolve("db")))) {
+        if (sizes.equals(fileSizes())) {
           return target;
         }
       } catch (NoSuchFileException moved) {
@@ -151,6 +153,14 @@ public final class Rig implements AutoCloseable {
       }
       MoreFiles.deleteDirectoryContents(copy);
     }
+  }
+
+  private Map<Path, Long> fileSizes() throws IOException {
+    Map<Path, Long> sizes = new HashMap<>();
+    for (Path file : MoreFiles.listFiles(folder.resolve("db"))) {
+      sizes.put(file, Files.size(file));
+    }
+    return sizes;
   }
 
   /** One transaction, applied to the model only. */
