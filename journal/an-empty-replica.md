@@ -36,6 +36,7 @@ A node asks for the copy once, if all of this holds:
 - It is unconfirmed, so no commit can be waiting for it.
 - It lacks four fifths of the transactions, and about 1 GiB of log. That is 11 s of the leader's ration, so small clusters never ask.
 - Its own state is at most a quarter of that. A node that has the import and then misses half a minute of the peak lacks nearly all transactions too, and must not copy 8 GB for them.
+- The archive, if there is one, has been seen to hold seven eighths of that log. The first version lacked this rule. An independent tester (a model) then replaced all disks in turn during an outage of the archive, and no node kept the log that it lacked.
 
 It asks for "nearly all" and not for an empty log, so that a restart during the copy goes on with it.
 

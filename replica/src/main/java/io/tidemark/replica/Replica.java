@@ -399,7 +399,8 @@ public final class Replica {
 
     @Override
     public void checkpointPreferred(String leader, long throughSeqno, long lackedBytes) {
-      if (!environment.needsRepair()) {
+      // A copy would leave one holder fewer of the log that the archive still lacks.
+      if (!environment.needsRepair() && !environment.archive().mayLack(throughSeqno)) {
         environment.checkpointPreferred(leader, throughSeqno, lackedBytes);
       }
     }

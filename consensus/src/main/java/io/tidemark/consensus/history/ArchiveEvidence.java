@@ -12,6 +12,11 @@ import java.util.List;
 public record ArchiveEvidence(State state, List<Head> heads, String detail) {
   public static final ArchiveEvidence NONE = new ArchiveEvidence(State.NONE, List.of(), "");
 
+  /** Whether there is an archive that has not been seen to reach this sequence number. */
+  public boolean mayLack(long seqno) {
+    return state != State.NONE && heads.stream().noneMatch(head -> head.id().seqno() >= seqno);
+  }
+
   /** The outcome of the node's latest look. */
   public enum State {
     /** The cluster has no archive of its own. */

@@ -5,8 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
+import io.tidemark.consensus.history.ArchiveEvidence;
+import io.tidemark.consensus.history.ArchiveEvidence.State;
 import io.tidemark.consensus.message.Message.Append;
 import io.tidemark.replica.status.ReplicaStatus;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,34 @@ class EmptyReplicaTest {
     assertThat(isCopying()).isFalse();
     assertThat(s.count("checkpoint preferred")).isPositive();
     assertThatItServes(last, 0);
+  }
+
+  @Test
+  void itReplaysALongLogWhileTheArchiveIsOutOfReach() {
+    TxId last = commit(LONG_LOG);
+    joiner.setArchive(new ArchiveEvidence(State.NOT_REACHED, List.of(), "it is down"));
+    startEmpty(new Machine.PreferredCopy(0, true));
+
+    assertThatItServes(last, 0);
+  }
+
+  @Test
+  void itReplaysALongLogThatTheArchiveLacks() {
+    Head archived = s.commitAndSign(third);
+    TxId last = commit(LONG_LOG);
+    joiner.setArchive(new ArchiveEvidence(State.REACHED, List.of(archived), ""));
+    startEmpty(new Machine.PreferredCopy(0, true));
+
+    assertThatItServes(last, 0);
+  }
+
+  @Test
+  void itCopiesAStateInPlaceOfALongLogThatTheArchiveHas() {
+    TxId last = commit(LONG_LOG);
+    joiner.setArchive(new ArchiveEvidence(State.REACHED, List.of(s.commitAndSign(third)), ""));
+    startEmpty(new Machine.PreferredCopy(0, true));
+
+    assertThatItServes(last, 1);
   }
 
   @Test
