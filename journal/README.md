@@ -275,6 +275,7 @@ Within each subject, the pages that describe the present design come first.
 | --- | --- |
 | [The figures of 0.5.0](figures-of-the-fifth-release.md) | Every run on one machine beside 0.4.0, and which aims were missed |
 | [Release 0.5.0 on seven machines](release-on-seven-machines.md) | Market close, lost leaders and regions, and the drill at 300 million keys, beside 0.4.0 |
+| [Hunting the check's races](hunting-races.md) | Every test on real nodes was read for what it assumes. Five of the causes were the product's |
 | [An empty replica at the peak](an-empty-replica.md) | The cache waits by the lag behind the leader, and a copy takes the place of a long log |
 | [Starving a node on one machine](starved-nodes.md) | A local node is starved by a budget of processor time, which signals enforce |
 | [The rig: a yardstick on one machine](rig.md) | A leader and a busy follower on their own cores, beside unchanged nodes, and the figures of 0.4.0 |

@@ -205,7 +205,7 @@ So a `kill` from such a file hits a stranger about one time in four. That is the
 
 The same test then failed at its hot key, in one of three runs on a busy machine. This time `status` was wrong. The bank's client had moved to the leader, where its 20 transactions took turns, so that 15 waited at the gate `conflicts` and none lost a race.
 `status` looked only for lost races, and said that nothing limited the cluster. It now also names a hot key when five transactions wait their turn. With both clients held to the leader, it named the key after 2.6 s.
-The reviewer noted that this gate also holds conflicts that have no one key, and that the key's name still comes from the last minute's lost races. So the cause may come without a key, or with a stale one.
+The reviewer noted that this gate also holds conflicts that have no one key, and that the key's name still comes from the last minute's lost races. So the cause could come without a key, or with a stale one. Turns now count towards a key, and `status` asks for those of the last seconds.
 
 ## A margin of one reply
 
@@ -213,12 +213,12 @@ The reviewer noted that this gate also holds conflicts that have no one key, and
 A later change had charged each list 10 MB while it is read, so that most of the 30 were refused. That left 17.6 MiB in five runs of five, which is ten replies. With one fewer, as when the socket's buffers take another, it is 15.8.
 
 The test now sends each list once the node has counted a short call that followed the last. Its lists and its limits are the same, and the charge is about 50 MiB, as it was when the test was written. It fails without the charge.
-The reviewer noted that the bound would now let a charge of a third pass.
+The reviewer noted that the bound would now let a charge of a third pass, so it has been raised to 32 MiB.
 
 ## Two looks at the room
 
 `SessionIT.pagesThatAreReadFasterThanTheClientTakesThemWaitAndAreNotRefused` failed once, and rightly. A long read asked whether it must wait for room, and then looked again in order to refuse. By reading, another thread's page took the room in between.
-It now looks once in each turn. No test forces that order.
+It now looks once in each turn. `ReadRoomTest` forces that order.
 
-In the same check, `ArchiveRepairIT.aStateIsNotRebuiltOnALogThatMayHaveLostCommits` waited in vain for its node to refuse the rebuild. **The cause is not known,** as the node's log was not kept.
-One guess is that the flipped bit missed every record. Another is that the node rebuilt its state when it should not have.
+In the same check, `ArchiveRepairIT.aStateIsNotRebuiltOnALogThatMayHaveLostCommits` waited in vain for its node to refuse the rebuild. The node's log was not kept.
+We feared that the node had rebuilt its state when it should not have. [A later search](hunting-races.md#the-rebuild-that-was-feared) found no way to that, and forced two harmless causes.
