@@ -10,6 +10,8 @@ Kind: promise. State: fixed.
 
 **Fix.** A query that runs out of time, after it has asked for an index that is still being built, gets `UNAVAILABLE`. That is what a stalled disk gives, and the Java client then asks another node.
 
+A reviewer (a model) saw that an index whose code always throws would count as being built for good, on every node. It no longer does, until it has caught up once (`FailingIndexerTest`).
+
 Keeping the node from serving until its index is built was rejected, since payments need none. So was refusing such queries at once: in a small store they are quick, and a restored cluster has no node with an index.
 
 **Test.** `IndexedStatementsTest.aStatementThatRunsOutOfTimeMayBeAskedAgainUntilTheIndexIsBuilt`.

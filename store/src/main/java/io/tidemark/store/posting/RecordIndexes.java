@@ -14,6 +14,7 @@ import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.txn.TransactionOptions;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -21,6 +22,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +69,9 @@ public final class RecordIndexes implements TransactionOptions.IndexFinder, Auto
   private final Map<String, Long> retryAtNanos = new HashMap<>();
   private final Deque<Closing> closings = new ArrayDeque<>();
 
+  /** Those whose index has not caught up since it failed in a way that other nodes' would too. */
+  private final Set<String> broken = ConcurrentHashMap.newKeySet();
+
   /** The batches up to this sequence number have been offered to the indexes. */
   private long offeredSeqno;
 
@@ -107,7 +112,8 @@ public final class RecordIndexes implements TransactionOptions.IndexFinder, Auto
   @Override
   public boolean isBuilding(Application application) {
     ApplicationIndex index = openIndexOf(application);
-    return index == null ? application.recordIndexer() != null : index.isBehind();
+    return !broken.contains(application.name())
+        && (index == null ? application.recordIndexer() != null : index.isBehind());
   }
 
   private @Nullable ApplicationIndex openIndexOf(Application application) {
@@ -163,6 +169,9 @@ public final class RecordIndexes implements TransactionOptions.IndexFinder, Auto
       index.add(batches);
     }
     index.compareWith(due);
+    if (!index.isBehind()) {
+      broken.remove(index.application().name());
+    }
     // Merging gets as much time as adding took, or a rebuild would leave ever more files.
     long nowNanos = clock.getAsLong();
     long untilNanos = nowNanos + Math.max(MERGE_TURN_NANOS, nowNanos - startNanos);
@@ -230,6 +239,9 @@ public final class RecordIndexes implements TransactionOptions.IndexFinder, Auto
   private void failed(String application, Throwable cause) {
     LOG.warn(
         "The index of the record of {} has failed, and will be opened again", application, cause);
+    if (!(cause instanceof IOException || cause instanceof UncheckedIOException)) {
+      broken.add(application);
+    }
     closeIndex(application);
     retryAtNanos.put(application, clock.getAsLong() + RETRY_NANOS);
   }
