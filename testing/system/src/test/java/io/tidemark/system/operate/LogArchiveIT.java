@@ -3,6 +3,7 @@ package io.tidemark.system.operate;
 import static com.google.common.io.Files.fileTraverser;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.RateLimiter;
@@ -11,6 +12,7 @@ import io.tidemark.admin.Inventory;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.client.Change;
@@ -260,11 +262,18 @@ class LogArchiveIT {
             fileTraverser().breadthFirst(archive.toFile()),
             file -> file.toString().matches(".*/revoked/[0-9a-f]{64}"));
 
-    Files.write(object.toPath(), new byte[1]);
+    TxId committed = admin.version(View.LINEARIZABLE);
 
-    // A sync that arrives in time wakes the check, and may itself report the damage.
-    shell.eventually(
-        "tidemark archive sync --dir new --wait 3", "the revocation", _ -> object.length() > 1);
+    Files.write(object.toPath(), new byte[1]);
+    // It wakes the check, and may itself report the damage. A command might start too slowly.
+    var _ =
+        catchThrowableOfType(
+            TidemarkException.class,
+            () -> {
+              var _ = admin.admin().syncArchive(committed, Duration.ofSeconds(3));
+            });
+
+    Await.until("the revocation", Duration.ofMinutes(2), () -> object.length() > 1);
   }
 
   private LocalCluster startOld(URI archive) throws IOException {
