@@ -74,6 +74,22 @@ The checker was wrong three times, and each time the manual allows what the node
 - A backup has the audit trail's rows as they are stored, and the feed has them as JSON. Only their keys and versions are compared.
 - A resent call that only reads may run again, and its answer may reach nobody. Such a transaction must now follow an attempt that could have gone unanswered, and have the model's result.
 
+## After the last changes
+
+An independent tester (a model) repeated the check at `36e37747`. The recorder above is lost, so it used [the outside check](independent-check.md) on a demo of seven nodes, with the demo's own 300 writes a second beside it.
+That judges guarantees 1 to 10, 12 and 15, a backup's version, and the ledger's rules, over HTTPS, gRPC, the Java client and a gateway that it kills. Nodes and clients shared eight busy cores, with only Java's quick compiler.
+
+| Seed | Seconds | Faults | Requests | Committed IDs | Terms | Invalid IDs | Writes that the gateway answered | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2801 | 330 | A wipe, killed followers, no majority, a region cut off, a damaged state | 102,714 | 11,904 | 16 | 17 | 267 | 0 |
+| 2802 | 140 | The leader paused, killed, cut off, and both cut off and paused | 60,672 | 9,900 | 9 | 20 | 291 | 0 |
+
+The faults came one at a time, and so slowly that the first run drew only five of its kinds. Both runs exited with 3, since neither emptied a majority's disks and the second lost no disk.
+They are weaker than the runs above: they judge no revocation, stop at a head or signature of a receipt, and had only 29 reads of versions that were later undone.
+
+A trial before them, at `05b34f83` with seed 1, **broke the rule on clear errors four times** in 57,283 requests, and no other rule. Small ledger queries got `PROCEDURE_FAILED` for running past 5 s, on nodes that had had no fault.
+The machine then had up to five times as many runnable threads as cores. A query's wait for a processor is not meant to count, and the cause was not found.
+
 ## Aimed trials
 
 These ran on one or three nodes, and their rows were compared with what the clients had written.

@@ -326,3 +326,18 @@ Its own model agreed over 26,000 transactions on large values under kills, wipes
 
 One run on overloaded cores confirmed no write for 231 s, and its counters did not match the model, though the replicas agreed. Two of its writers had given up on unresolved writes, which probably explains that, **but it was not proved.** A run with patient writers was clean.
 It did not try revocations, events, receipts, the Java client, seven nodes, power cuts or large rollbacks.
+
+## The copy in place of a long log, and restores at a hole
+
+An independent tester (a model) had 40 minutes on `05b34f83` and `36e37747`, with three nodes. It saw no lost row and no wrong answer to a client.
+
+It emptied a node twelve times under payments, with 1.3 GB of log. During the copy it killed the source, the leader or the node, rebooted the others or all, cut the link, handed over, or took the archive away. Values, balances, statuses and the replicas' digests agreed after 346,900 payments.
+It also made 25 restores to times around a hole in the archive, and after it was filled. Each ended at the right ID or was refused. One first announced a later ID than it then kept, since the preview counts missing log as early.
+
+| Find | Since |
+| --- | --- |
+| If every node gets an empty disk in turn while the archive is down, the archive [keeps a hole](../docs/known-issues.md#losses) and nobody is told. One node that keeps its log fills it, even after an absence. The payments sampled from the hole could still be read once they had retired | It was so for trimmed logs before, and the new copy extended it to whole ones. At `36e37747` that trial passes with whole logs |
+| While the archive can be read and takes no writes, a node that installs a copy reports the archive as reaching that copy. `status` prints the highest report, so it overstates the archive, though it also says `FAILING` | Open at `36e37747`. `Archiver.startOver` takes the log's base for the archive's end |
+
+An archive that can be read, and lacks under an eighth of the transactions, does not hold the new copy back. In one such trial all three nodes began a copy and one installed it, so no hole came about.
+The changes to hot keys, pins, long reads and the commands were only read.
