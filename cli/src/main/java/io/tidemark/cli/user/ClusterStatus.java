@@ -82,13 +82,23 @@ record ClusterStatus(
       }
       return new Archive(
           seen.getFirst().getUrl(),
-          Collections.max(seen.stream().map(one -> Wire.txId(one.getThrough())).toList()),
+          through(seen),
           key.mismatch(nodes).or(() -> reported(nodes)).or(() -> beyond(answers)).orElse(null),
           seen.stream()
               .filter(ArchiveStatus::hasDiskLeftSeconds)
               .map(ArchiveStatus::getDiskLeftSeconds)
               .min(Comparator.naturalOrder())
               .orElse(null));
+    }
+
+    /** A node that has copied a state begins at that copy's ID, which the archive may lack. */
+    private static TxId through(List<ArchiveStatus> seen) {
+      boolean isAnySure = seen.stream().anyMatch(ArchiveStatus::getRestorable);
+      return Collections.max(
+          seen.stream()
+              .filter(one -> one.getRestorable() || !isAnySure)
+              .map(one -> Wire.txId(one.getThrough()))
+              .toList());
     }
 
     private static Optional<String> reported(List<NodeStatus> nodes) {

@@ -28,6 +28,16 @@ class ClusterStatusTest {
   }
 
   @Test
+  void aNodeThatHasCopiedAStateDoesNotMakeTheArchiveLookLonger() {
+    NodeStatus.Builder holder = node("a", NEW, OLD, RIGHT).toBuilder();
+    holder.getArchiveBuilder().setThrough(Wire.version(OLD)).setRestorable(true);
+    NodeStatus.Builder copier = node("b", NEW, OLD, RIGHT).toBuilder();
+    copier.getArchiveBuilder().setThrough(Wire.version(NEW));
+
+    assertThat(text(holder.build(), copier.build())).contains("through " + OLD);
+  }
+
+  @Test
   void anyNodeThatFindsTheArchiveAheadMakesWritesImpossible() {
     NodeStatus.Builder leader = node("a", NEW, TxId.ZERO, RIGHT).toBuilder();
     leader.setRole("leader").setWritable(true).setCommitted(Wire.version(NEW));
