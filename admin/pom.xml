@@ -22,5 +22,10 @@
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-known-issue</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,6 +1,6 @@
 # After `recover`, `cert` found no leader whenever one of the nodes was elected
 
-Kind: availability. State: fixed, unless no follower has a certificate that the folder trusts.
+Kind: availability. State: partly fixed; open if no follower has a certificate that the folder trusts.
 
 **Found by** reading, after `LostRevocationIT` had failed once in its set-up. That run kept no message, so it may have had another cause.
 
@@ -21,4 +21,4 @@ Kind: availability. State: fixed, unless no follower has a certificate that the 
 **The same belief elsewhere.** `replace` and `member remove` revoked only what the folder had not, and so left such a certificate valid while they said that it was revoked. They now also go by `sys.revoked`, if they can read it.
 The test is `MemberCommandTest.aCertificateThatARecoveryHasKeptIsRevokedAgainWhenItsNodeLeaves`, seen to fail without that. `cert list` still calls the certificate revoked while it is in use.
 
-**What is left.** With no such follower, as in a cluster of one, the node first needs a new certificate from `cert rotate`.
+**What is left.** With no such follower, as in a cluster of one, the node first needs a new certificate from `cert rotate`. That is a [known issue](../../docs/known-issues.md#open-bugs), and the remedy has only been read from the code.

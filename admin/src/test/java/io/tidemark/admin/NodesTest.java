@@ -10,6 +10,7 @@ import io.grpc.stub.StreamObserver;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ChangeMemberRequest;
@@ -77,6 +78,16 @@ class NodesTest {
     folder.noteRevoked(start("shut-out", "shut-out", 9));
     folder.noteRevoked(start("second", "shut-out", 9));
     folder.noteRevoked(start("third", "shut-out", 9));
+
+    assertOnlyTheRealLeaderIsAsked();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "Only a follower can say that a recovery has kept its leader's certificate",
+      failsWith = "in vain for a leader")
+  void aLoneLeaderWhoseCertificateARecoveryHasKeptIsAsked() throws IOException {
+    folder.noteRevoked(start("real", "real", 2));
 
     assertOnlyTheRealLeaderIsAsked();
   }
