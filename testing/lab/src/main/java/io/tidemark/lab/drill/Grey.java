@@ -31,7 +31,6 @@ final class Grey {
     var _ = trial.limits.takeCommonest();
     fault.begin(stage);
     stage.hold(0.12);
-    trial.letSpanHaveACommit(start);
     List<String> named = trial.limits.takeCommonest();
     stage.mend();
     long mended = trial.beginSpan();

@@ -28,7 +28,6 @@ final class RegionLoss {
     stage.hold(0.25);
     long settledAt = stage.trial.now();
     stage.hold(0.25);
-    stage.trial.letSpanHaveACommit(settledAt);
     long returnedAt = stage.trial.now();
     stage.mend();
     Await.until("the region to catch up", PATIENCE, () -> hasCaughtUp(stage));

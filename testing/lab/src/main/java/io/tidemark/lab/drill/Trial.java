@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +63,6 @@ final class Trial implements AutoCloseable {
   private final List<Consumer<Timeline>> measurements = new ArrayList<>();
   private final Delays delays;
   private final AtomicReference<PaymentProof.@Nullable Paid> firstPaid = new AtomicReference<>();
-  private final LongAccumulator lastCommitNanos = new LongAccumulator(Math::max, Long.MIN_VALUE);
   private final long originNanos;
   private final long startNanos;
 
@@ -100,12 +98,7 @@ final class Trial implements AutoCloseable {
       throw e;
     }
     probes.start();
-    drive =
-        driver.start(
-            warmShare,
-            sampler
-                .andThen(this::keepFirstPayment)
-                .andThen(write -> lastCommitNanos.accumulate(write.answeredNanos())));
+    drive = driver.start(warmShare, sampler.andThen(this::keepFirstPayment));
     delays = driver.delays();
     originNanos = System.nanoTime() - drive.elapsedNanos();
     note("warming up to " + Math.round(settings.rate() * warmShare) + " writes a second");
@@ -157,18 +150,6 @@ final class Trial implements AutoCloseable {
     } catch (Await.Timeout e) {
       note("going on with a backlog of " + drive.unanswered() + " writes");
     }
-  }
-
-  /** Keeps a span open until its figures have a commit to describe, as a stall can outlast it. */
-  void letSpanHaveACommit(long fromNanos) {
-    try {
-      Await.until(
-          "a commit", BACKLOG_PATIENCE, () -> lastCommitNanos.get() > originNanos + fromNanos);
-    } catch (Await.Timeout e) {
-      note("going on without a commit");
-    }
-    // A rate leaves out the tick in which its span ends.
-    Await.sleep(Duration.ofNanos(Timeline.TICK_NANOS));
   }
 
   /** The first transfer of the load that paid another account. */
