@@ -11,6 +11,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.TablePast;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.Engine;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.txn.TransactionOptions;
 import java.io.IOException;
@@ -239,7 +240,9 @@ public final class RecordIndexes implements TransactionOptions.IndexFinder, Auto
   private void failed(String application, Throwable cause) {
     LOG.warn(
         "The index of the record of {} has failed, and will be opened again", application, cause);
-    if (!(cause instanceof IOException || cause instanceof UncheckedIOException)) {
+    if (!(cause instanceof IOException
+        || cause instanceof UncheckedIOException
+        || cause instanceof EngineException)) {
       broken.add(application);
     }
     closeIndex(application);

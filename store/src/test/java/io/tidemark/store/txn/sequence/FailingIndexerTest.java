@@ -9,6 +9,7 @@ import io.tidemark.api.procedure.RecordIndexer;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Store;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.posting.RecordIndexes;
 import io.tidemark.store.txn.Operation;
@@ -24,6 +25,7 @@ class FailingIndexerTest {
 
   private static final class Tills implements Application, RecordIndexer {
     boolean fails = true;
+    RuntimeException failure = new IllegalStateException("a fault of the application");
 
     @Override
     public String name() {
@@ -53,7 +55,7 @@ class FailingIndexerTest {
     @Override
     public void index(Table table, Bytes key, Bytes value, Postings postings) {
       if (fails) {
-        throw new IllegalStateException("a fault of the application");
+        throw failure;
       }
     }
   }
@@ -67,14 +69,7 @@ class FailingIndexerTest {
   /** Otherwise a query that overran would be sent from node to node, and overrun on each. */
   @Test
   void anIndexWhoseCodeFailsIsNotBeingBuiltUntilItHasCaughtUpOnce(@TempDir Path folder) {
-    leader.execute(new Operation.Inline(tx -> tx.append(SALES, Bytes.utf8("till"), Bytes.EMPTY)));
-    leader.log.forEach(store::apply);
-    store.commit(store.head());
-    while (store.drain()) {
-      // The index is made from the engine.
-    }
-    var catalog = Catalog.of(List.of(tills));
-    var indexes = new RecordIndexes(folder, engine, store.followCommits(), catalog, () -> nanos, 8);
+    var indexes = indexesOfOneSale(folder);
     try (indexes) {
       assertThat(indexes.isBuilding(tills)).as("not opened").isTrue();
       var _ = indexes.step();
@@ -85,5 +80,26 @@ class FailingIndexerTest {
       var _ = indexes.step();
     }
     assertThat(indexes.isBuilding(tills)).as("closed after it was whole").isTrue();
+  }
+
+  @Test
+  void oneThatMetAFaultOfThisNodesEngineStillIs(@TempDir Path folder) {
+    tills.failure = new EngineException(EngineException.Kind.DAMAGED, "a damaged file", null);
+    try (var indexes = indexesOfOneSale(folder)) {
+      var _ = indexes.step();
+
+      assertThat(indexes.isBuilding(tills)).isTrue();
+    }
+  }
+
+  private RecordIndexes indexesOfOneSale(Path folder) {
+    leader.execute(new Operation.Inline(tx -> tx.append(SALES, Bytes.utf8("till"), Bytes.EMPTY)));
+    leader.log.forEach(store::apply);
+    store.commit(store.head());
+    while (store.drain()) {
+      // The index is made from the engine.
+    }
+    var catalog = Catalog.of(List.of(tills));
+    return new RecordIndexes(folder, engine, store.followCommits(), catalog, () -> nanos, 8);
   }
 }
