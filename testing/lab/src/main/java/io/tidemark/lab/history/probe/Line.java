@@ -1,6 +1,5 @@
 package io.tidemark.lab.history.probe;
 
-import com.google.common.collect.Comparators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.grpc.ClientInterceptor;
 import io.grpc.Metadata;
@@ -49,14 +48,8 @@ public final class Line {
   private final Nodes nodes;
   private final Encoding encoding;
   private final History history;
-  private final Duration deadline;
 
   Line(String node, Nodes nodes, Encoding encoding, History history) {
-    this(node, nodes, encoding, history, DEADLINE);
-  }
-
-  private Line(String node, Nodes nodes, Encoding encoding, History history, Duration deadline) {
-    this.deadline = deadline;
     this.node = node;
     this.nodes = nodes;
     this.encoding = encoding;
@@ -65,11 +58,6 @@ public final class Line {
 
   public String node() {
     return node;
-  }
-
-  /** The same line, whose calls wait this long if that is longer than usual. */
-  Line waiting(Duration time) {
-    return new Line(node, nodes, encoding, history, Comparators.max(DEADLINE, time));
   }
 
   /** Sends one attempt, and waits for its final status or only for its ID. */
@@ -234,7 +222,7 @@ public final class Line {
   }
 
   private TidemarkBlockingStub stub() {
-    return nodes.stub(node, deadline);
+    return nodes.stub(node, DEADLINE);
   }
 
   private static boolean is(ErrorCode code, @Nullable Failure failure) {

@@ -2,7 +2,6 @@ package io.tidemark.lab.history.probe;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.collect.Comparators;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.Nodes;
@@ -25,7 +24,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 
@@ -78,7 +76,7 @@ final class Settlement {
       int middle = (low + high) >>> 1;
       TxId id = ids.get(middle);
       Optional<TxStatus> status =
-          insist(line, "the status of " + id, on -> on.ask(id, true).filter(TxStatus::isFinal));
+          insist(line, "the status of " + id, () -> line.ask(id, true).filter(TxStatus::isFinal));
       if (status.isEmpty()) {
         return;
       } else if (status.get() == TxStatus.COMMITTED) {
@@ -106,8 +104,8 @@ final class Settlement {
   private void finish(Request request) {
     for (List<Line> left = answering(); !left.isEmpty(); left = answering()) {
       Line line = left.get(Math.floorMod(request.name().hashCode(), left.size()));
-      Function<Line, Optional<Event.Attempt>> attempt =
-          on -> Optional.of(on.write(request, true)).filter(Settlement::isLastWord);
+      Supplier<Optional<Event.Attempt>> attempt =
+          () -> Optional.of(line.write(request, true)).filter(Settlement::isLastWord);
       if (insist(line, "request " + request.name(), attempt).isPresent()) {
         return;
       }
@@ -130,7 +128,7 @@ final class Settlement {
     return insist(
         line,
         "a linearizable read",
-        on -> on.read(new Question(scope, Event.View.LINEARIZABLE, null, null)));
+        () -> line.read(new Question(scope, Event.View.LINEARIZABLE, null, null)));
   }
 
   private void digest(String node, TxId at, Duration deadline) {
@@ -144,22 +142,13 @@ final class Settlement {
     }
   }
 
-  /**
-   * Asks until there is an answer, or the node counts as silent. A call may take as long as all
-   * before it, within the limit: resends at a fixed pace would keep a slow node from ever
-   * answering.
-   */
-  private <T> Optional<T> insist(Line line, String what, Function<Line, Optional<T>> question) {
+  /** Asks until there is an answer, or the node counts as silent. */
+  private <T> Optional<T> insist(Line line, String what, Supplier<Optional<T>> question) {
     long start = history.now();
-    Supplier<Optional<T>> ask =
-        () -> {
-          Duration spent = Duration.ofNanos(history.now() - start);
-          return question.apply(line.waiting(Comparators.min(spent, PATIENCE.minus(spent))));
-        };
     try {
       return silent.contains(line)
           ? Optional.empty()
-          : Optional.of(Await.value(what, PATIENCE, ask));
+          : Optional.of(Await.value(what, PATIENCE, question));
     } catch (Await.Timeout e) {
       silent.add(line);
       history.add(new Event.Unanswered(history.since(line.node(), start), what));
