@@ -305,3 +305,4 @@ Within each subject, the pages that describe the present design come first.
 | [Changed checks, a twelfth review](reviews/review-of-changed-checks-twelfth.md) | The same for the beat, the links' metrics and the simulator's inquiries |
 | [Changed checks, a thirteenth review](reviews/review-of-changed-checks-thirteenth.md) | The same for the engine's new formats, the floor of a wait and the tests' compiler options |
 | [Changed checks, a fourteenth review](reviews/review-of-changed-checks-fourteenth.md) | The same for the client's stepped clock, the drills' several drivers and the engine in mid-upgrade |
+| [Changed checks, a fifteenth review](reviews/review-of-changed-checks-fifteenth.md) | The same for the hunt for races. Two cures were taken back |

@@ -11,7 +11,7 @@ Three failures had left no evidence, because a cluster deleted its logs when it 
 | Option | Verdict |
 | --- | --- |
 | Rerun a failed test | No. Several of these failures were the product's |
-| Only repeat the check | A run beside other work took 22 to 25 minutes, and the first three showed two races |
+| Only repeat the check | A run beside other work took 22 to 25 minutes, and four such runs showed two races |
 | Read every test, and force what looks likely | Chosen. It found about fifty races, most of which nobody had seen. Those cures are by reading, so they are less sure |
 | [Fewer clusters at once](shorter-check.md#six-clusters) | Also done. It only makes the remaining races rarer |
 
@@ -21,7 +21,7 @@ Three failures had left no evidence, because a cluster deleted its logs when it 
 | --- | --- | --- |
 | `LedgerOnTheStoreTest` | It made 300 payments, asked for a statement since the present time, and expected one page. A compiled payment takes 6 to 9 µs, so over 100 had that millisecond's date. It now has its own clock | A copy in a loop failed in 124 of 400 runs |
 | `LostRevocationIT` | [The product's](bugs/kept-certificate-takes-no-orders.md): commands passed over a leader whose revoked certificate a recovery had kept. The test now always gives that node the lead | Forced. The failed run's message was not kept, so it may have had another cause |
-| `SetBackClusterIT` | It had two notices of a break, 1,001 terms apart. Two nodes had elected a leader before the third ended its roll call, and that one added its own jump of 1,000. It copies the best log first, so nothing is lost. The test now requires one notice of the loss, and none twice | By reading, not forced. Leaving the jump out would change a rule that safety rests on |
+| `SetBackClusterIT` | It had two notices of a break, 1,001 terms apart. Two nodes had elected a leader before the third ended its roll call, and that one added its own jump of 1,000. It copies the best log first, so nothing is lost. The test now requires one notice of the loss, and none twice | Forced once, with a slow link. Leaving the jump out would change a rule that safety rests on |
 | `ValueFilesModelTest` | The tests' stand-in for a crash copied a table that a compaction had just created, and then a manifest that named it. The list of names had not changed. It now starts over if any size changes | By reading, from the error: 2,367 bytes expected and 0 found |
 
 ## The rebuild that was feared
@@ -64,13 +64,16 @@ None of these was seen to fail, unless the row says so.
 | The tests of damage | That a log had been outgrown once its first segment was gone. That one holds only the founding | They wait for the segment of the first row |
 | `FullDiskIT`, `LogArchiveIT`, `PassingReadErrorIT`, `BadFilesIT` | That no follower lags | They wait |
 | `FullDiskIT`, `DeletedLogIT`, `FillingDiskIT` | That no flush comes between two steps | The order is fixed |
-| The drills `region-loss` and `grey` | That a span of 2 or 3 s has a commit | It stays open until it has one, for at most 20 s |
 | `OutsideCheckIT` | That some client reads back a write that is then undone. One run had a single such case | One more kind of client never waits for a commit. It reached the case in 16 cuts of 16 |
 | `StartCachesIT` | That a training at the lowest priority gets cores within nine minutes | A stand-in for `nice` notes the request |
 | `ThrottleTest` | That a released process gets 0.15 cores. It failed beside seven busy threads for each core | The process must be runnable at each of 100 looks |
 | `GuardTest` | That its process is not frozen. It failed in 4 of 8 runs that were | The guard has the test's clock |
 
-The drill `failover` once got no answer from a restarted node for 31 s. That did not repeat. On four crowded cores, that node's one client loop was runnable for 13.5 s of 15.4 and ran for 1.65, which fits [the earlier guess](steady-tests.md#two-at-a-load-of-250) of a slow loop that resends keep behind. The drill's last questions now back off within their 30 s.
+The drill `failover` once got no answer from a restarted node for 31 s. That did not repeat. On four crowded cores, that node's one client loop was runnable for 13.5 s of 15.4 and ran for 1.65, which fits [the earlier guess](steady-tests.md#two-at-a-load-of-250) of a slow loop that resends keep behind.
+
+## Two cures that were taken back
+
+The drills' last questions were made to back off within their 30 s, and the spans of `region-loss` and `grey` to stay open until they have a commit. [The review](reviews/review-of-changed-checks-fifteenth.md) found both weaker, so the old timing is back. A stall of 2 s in such a span still fails the test.
 
 ## Wrong guesses
 
