@@ -8,7 +8,7 @@
 Each group of runs had a fresh virtual machine of 32 AMD EPYC cores and 128 GiB, with BBR and loopback's MTU of 65,536. *Old* is 0.4.0 (`903f8db4`), driven by the new `bench` with `--install`.
 Old and new ran in turn. A pair shares its seed, and seeds count up from the one that is given. *Steal* is the share of time that the host withheld, and was under 1% unless it is named.
 
-No run that finished had a violation. All checked every balance, and the rows of 1 to 10% of the banks. Digests were compared only in the first `steady` runs, `contended`, the drills and one rig run.
+No run that finished had a violation. All checked every balance, and the rows of 1 to 10% of the banks. Digests were compared only in the first `steady` runs, `contended`, the drills, one rig run, and the searches at `e22497e0` on five cores.
 Runs were far shorter and smaller than the scenarios' defaults, so that all fitted into two hours.
 
 ## The aims
@@ -19,8 +19,9 @@ A ratio is new over old, and an aim counts as met only if it holds in the worst 
 | --- | --- | --- | --- |
 | The rig's capacity | 1.6 | 1.34, 1.23, 1.51 in short steps. 1.44 between the highest rates tried for 120 s | Missed |
 | With `--full` | 1.5 | 1.35, 1.27 | Missed |
-| With the example | 1.5 | 1.68, in one unfair pair | Not shown |
-| With `--vary`; on eight cores | 1.5; 1.35 | | Not run |
+| With the example | 1.5 | 1.56, 1.38, 1.38 | Missed |
+| With `--vary` | 1.5 | 1.97 on an unfair host, 1.27, and a seed on which neither release holds | Missed |
+| On eight cores | 1.35 | 1.27, 1.19, 1.23, between lower bounds | Not shown: the rig is the limit |
 | Excess p50 at 90,000 | 0.6 | 0.58 three times | Met |
 | Excess p99 | 0.6 | 0.42, 0.64, 0.57 | Missed in one pair |
 | Commits under overload | 0.95 | 1.10, 0.91, 0.74 | Missed |
@@ -77,7 +78,30 @@ At `11ed8e92`, `--rate 195000 --seconds 5 --overload` (seed 820101) had a p99 of
 | `--application example`, likewise, seed 830201 | 123,806, with 7% steal | 207,635, with 2% |
 
 With `--full` at 153,000, events took 82 to 88 ms at p99, and the follower 27 to 28 µs, against the old one's 33 to 37 at its own limit.
-On another machine, `--full --rate 140000 --seconds 12` (seed 840203, 1% steal) **failed for both `c0c34c9c` and `863c0cd4`,** with a p99 of 3.6 and 5.7 s. Their followers took 33.2 and 33.7 µs, of which `feed` had 3.0 and 2.8. That pair shows no gain from the changes to feeds between them.
+On another machine, `--full --rate 140000 --seconds 12` (seed 840203, 1% steal) **failed for both `c0c34c9c` and `863c0cd4`,** with a p99 of 3.6 and 5.7 s. Their followers took 33.2 and 33.7 µs, of which `feed` had 3.0 and 2.8. That pair shows no gain from the changes to feeds between them, which were [later timed by themselves](own-gains.md#two-changes-to-feeds).
+
+### Varied traffic, the example and eight cores
+
+These searches ran at `e22497e0`, with steps of 6 s for `--vary`, 4 s for the example and 3 s on eight cores. None was confirmed for 120 s.
+
+| Run | Seed | Old | New | Ratio |
+| --- | --- | --- | --- | --- |
+| `--vary` | 910101 | 36,896, with 6% steal | 72,818, with 2% | 1.97 |
+| | 910102 | 45,378 | 57,483 | 1.27 |
+| | 910103 | 0 | 682 | None |
+| `--application example` | 910201 | 127,520, with 3% steal | 198,672, with 2.5% | 1.56 |
+| | 910202 | 156,834 | 217,095 | 1.38 |
+| | 910203 | 147,831 | 204,632 | 1.38 |
+| `--cores 8` | 930301 | 142,158 | 180,081 | 1.27 |
+| | 930302 | 160,000 | 191,048 | 1.19 |
+| | 930303 | 169,744 | 208,764 | 1.23 |
+
+- **The old release's varied runs all said `limited_by_rig`,** as some of their failures were only the stand-ins' banks'. So those ratios may flatter.
+- **Seed 910102 seems bound by contention.** At its capacity the new leader was 55% busy and the follower 41%, and the leader named its reruns as the limit.
+- **On seed 910103 neither release holds a useful rate.** Its nearest majority is 90 ms away, and many of its writes revise shared documents. The stand-ins' banks had a p99 of 100 to 151 ms in nearly every step, from 30,000 a second to under 1,000.
+  At 30,000 the measured follower's banks had 19 ms under the old release and 20 under the new. One further round trip for 1% of the far banks' writes would explain it, but that was not traced.
+- **On eight cores all six searches said `limited_by_rig`.** In the nearest failures, the 16 cores of the stand-ins and the driver were 83 to 93% busy, the leader's 40 to 58% and the follower's 54 to 67%.
+  The follower's own banks kept a p99 under 65 ms in every step but one, also when offered 256,000 (new) and 202,000 (old). So those figures compare the stand-ins.
 
 ## Seven local nodes
 

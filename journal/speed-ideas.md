@@ -69,10 +69,10 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | Pace auditors' pages | The leader's retransmissions in 6 s fell from 42–139 to 2–17. The run's p99 stayed, and short audits slowed | Dropped | [cold-audits](cold-audits.md) |
 | Our own TLS and HTTP/2 on the server | About a seventh of the loop | Not built | [headroom](headroom.md) |
 | Encode replies by hand | All of protobuf is 5% of a loop | Not built | [hand-offs](hand-offs.md) |
-| A beat of eight writes, 0.25 to 1 ms | At 90,000 a second, the port's, executors' and client's stages 2.24 to 1.60 ms, for 1.9 µs | Kept | [stretched-beats](stretched-beats.md) |
+| A beat of eight writes, 0.25 to 1 ms | At 90,000 a second, the port's, executors' and client's stages 2.24 to 1.60 ms, for 1.9 µs. None shown at 90,000 now that a roomy node has no beat | Kept | [stretched-beats](stretched-beats.md), [own-gains](own-gains.md) |
 | No beat at 90,000 a second | Those stages 2.24 to 1.39 ms, for 4.8 µs | Not built; a second run gave excess p50 5.13 to 4.67 | [stretched-beats](stretched-beats.md) |
 | A 0.5 ms beat on each of three threads | Worse than none: 11.4 against 9.6 µs | Dropped | [stretched-beats](stretched-beats.md) |
-| Stretch the beat by the cores' load | The port 6.2 to 4.4, 3.7 and 3.4 µs at 2, 4 and 8 ms. Capacity 150,000 to 159,000 in one pair | Kept | [stretched-beats](stretched-beats.md) |
+| Stretch the beat by the cores' load | The port 6.2 to 4.4, 3.7 and 3.4 µs at 2, 4 and 8 ms. Capacity 150,000 to 159,000 in one pair. In eleven pairs, an overloaded port 3.7 to 2.7 µs | Kept | [stretched-beats](stretched-beats.md), [own-gains](own-gains.md) |
 | Less work around a head's signature | Signing 8.7% to 6.5% of the port | Kept | [stretched-beats](stretched-beats.md) |
 | `answerer`, timed by itself | A leader's `core` 6.5 to 5.9 µs for its own write; costs 1.2 µs and 0.25 ms | Kept | [stretched-beats](stretched-beats.md) |
 | A late feed's page covers up to eight spans | Events' p99 1.6-12 s to 62 ms when all fell behind together; still 72 s on the rig | Kept | [late-feeds](late-feeds.md) |
@@ -114,22 +114,22 @@ Some verdicts were later reversed, so a failure holds only for its conditions. T
 | Skip the look-up of 0.1.0's request IDs | Not measured; 3% of the executors. A resend could run twice | Dropped, and later built: see [rows-in-their-batches](rows-in-their-batches.md) | [front-beat](front-beat.md) |
 | Leave counters for the leader to read | 18% of an executor, moved to the one full thread | Not built | [headroom](headroom.md), [flat-form](flat-form.md) |
 | A sweep's pace follows its work, and it looks each due row up | The look-up: 200,000 holds lapse in about 3 s, from 10.6–12.7 | Kept | [sweep-pace](sweep-pace.md) |
-| Look a new request ID up once | A run 12.9 to 11.6 µs; 12.3 in an older cluster | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
+| Look a new request ID up once | A run 12.9 to 11.6 µs; 12.3 in an older cluster. The rig's executors 5.2 to 4.6 µs | Kept | [rows-in-their-batches](rows-in-their-batches.md), [own-gains](own-gains.md) |
 | Built-in procedures skip the checks of the stack; tables without a shared map | A run 11.09 to 10.49 µs | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
 | Load the counters' tags with no branch between them | A run 9.88 to 9.70 µs | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
 | A second executor after 0.3 ms | None | Dropped | [stretched-beats](stretched-beats.md) |
-| Slots of counters on the leader, and their tags on every node | The rig's executors 6.9-7.2 to 4.4-5.9 µs. The sequencer 6% dearer | Kept | [unfetched-counters](unfetched-counters.md) |
+| Slots of counters on the leader, and their tags on every node | The rig's executors 6.9-7.2 to 4.4-5.9 µs. The sequencer 6% dearer. By itself, the executors 5.4 to 4.5 µs | Kept | [unfetched-counters](unfetched-counters.md), [own-gains](own-gains.md) |
 | Fetch counters for a whole batch of runs | About 0.6 µs at any size, by the profile | Not built | [unfetched-counters](unfetched-counters.md) |
-| No beat for a dense stream on a roomy node | Rig at 90,000: excess p50 0.1-0.9 ms less in six runs, and p99 less in five; a quarter of a core more | Kept | [runs-in-stages](runs-in-stages.md) |
+| No beat for a dense stream on a roomy node | Rig at 90,000: excess p50 0.1-0.9 ms less in six runs, and p99 less in five; a quarter of a core more. In eleven pairs, excess 5.7; 17.6 to 4.8; 14.0 ms, for 2.8 µs | Kept | [runs-in-stages](runs-in-stages.md), [own-gains](own-gains.md) |
 | A beat of 0.16 or 0.06 ms | 0 to 0.7 ms of the median, none of the p99 | Dropped | [runs-in-stages](runs-in-stages.md) |
 | Runs on the client port's own thread | Worse with the beat (p50 6.5-9.8); without it, no better than executors that never rest | Dropped | [runs-in-stages](runs-in-stages.md) |
-| Scan a batch in stages, prefetch its IDs, ask a write once | 9% of the executors on a lone node, and within the noise on the rig | Kept | [runs-in-stages](runs-in-stages.md) |
+| Scan a batch in stages, prefetch its IDs, ask a write once | 9% of the executors on a lone node, and within the noise on the rig. Still so in eleven pairs | Kept | [runs-in-stages](runs-in-stages.md), [own-gains](own-gains.md) |
 | Heads by identity, one array of waits, known names | About 4% of the port | Kept | [runs-in-stages](runs-in-stages.md) |
 | Prefetch a get's keys | 17.5% to 14.3% of the port with up to 20 keys | Kept | [runs-in-stages](runs-in-stages.md) |
 | Batches go on while an executor is preempted | Single runs 50% to 3%, no time | Dropped | [runs-in-stages](runs-in-stages.md) |
 | Netty's pooled allocator; no checks of access | None | Dropped | [runs-in-stages](runs-in-stages.md) |
 | Batches three times as long; a second executor after 6 ms | None | Dropped | [runs-in-stages](runs-in-stages.md) |
-| The quick level for proposals within a region; a whole stretch at 85% | Not resolved on the rig. By profile, 4% of the executors and 0.6 µs of the port | Kept | [runs-in-stages](runs-in-stages.md) |
+| The quick level for proposals within a region; a whole stretch at 85% | Not resolved on the rig. By profile, 4% of the executors and 0.6 µs of the port. The level showed none in eleven pairs | Kept | [runs-in-stages](runs-in-stages.md), [own-gains](own-gains.md) |
 | A roomy node without a beat rests half a spacing | Excess p50 0.2-0.3 ms less in each of three runs | Kept | [runs-in-stages](runs-in-stages.md) |
 | Scan in stages only from 24 writes a batch | A run takes 0.97 times as long in large batches. Small ones had lost 8% | Kept | [runs-in-stages](runs-in-stages.md) |
 
@@ -244,8 +244,8 @@ This includes lost races and their reruns.
 | Count a watermark's 5 ms only from an announcement | On 5 simulated seeds of 40, a median commit of 48 to 42 ms | Kept | [backlog-seeds](backlog-seeds.md) |
 | Relay a region's watermark, or let it ride on the next entry | About 0.7 µs each, for a longer median | Not built | [cheaper-messages](cheaper-messages.md) |
 | UDP; parity packets | No figure | Not built | [slowest-percent](slowest-percent.md), [long-links](long-links.md) |
-| The packer always on at 90,000 a second | Between nodes 4.2 to 3.4 ms on a quiet machine, and 7.7 to 4.5 on a busy one, for a fifth of a core | Kept, for entries of 48 transactions or more; by bytes it made contended 10% dearer (reverses two Dropped rows of headroom) | [commit-path](commit-path.md) |
-| Tell the watermark before the next entry | Its wait on a full thread 2.06 to 0.55 ms. None at 40,000 | Kept | [commit-path](commit-path.md) |
+| The packer always on at 90,000 a second | Between nodes 4.2 to 3.4 ms on a quiet machine, and 7.7 to 4.5 on a busy one, for a fifth of a core. As kept, excess p50 5.7 to 4.9 ms in eleven pairs | Kept, for entries of 48 transactions or more; by bytes it made contended 10% dearer (reverses two Dropped rows of headroom) | [commit-path](commit-path.md), [own-gains](own-gains.md) |
+| Tell the watermark before the next entry | Its wait on a full thread 2.06 to 0.55 ms. None at 40,000. None in eleven pairs at 90,000 | Kept | [commit-path](commit-path.md), [own-gains](own-gains.md) |
 | Pass over a stream whose pace holds bytes back | A link's p99 at 1% loss: 24-164 to 21-35 ms | Kept | [commit-path](commit-path.md) |
 | Ask the kernel before each entry, and nothing else | None | Kept only with the row above | [commit-path](commit-path.md) |
 | Entries 0.2 or 0.4 ms apart | None, for 6-8% of a core | Dropped | [commit-path](commit-path.md) |
@@ -321,7 +321,7 @@ This includes compaction, history, and the record's files and index.
 | Copy the state to the archive gently | With other changes, `--full`'s excess p99 from 60 to 10.0–10.8 ms | Kept | [record-files](record-files.md) |
 | Change counters in place, with the window as their history | 2 µs, but the engine would hold what can be undone | Not built. A [later prototype](unfetched-counters.md) gained 0.36 | [one-row-for-each-key](one-row-for-each-key.md) |
 | The drain reads the window's decoded writes; history in commit order; history as differences | 0.45, 0.45 and 0.3 µs | Not built | [one-row-for-each-key](one-row-for-each-key.md) |
-| Record rows stay in their batch, whose list the index and the tree share | The indexer 1.4 to 0.97 µs on the rig, with the next row | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
+| Record rows stay in their batch, whose list the index and the tree share | The indexer 1.4 to 0.97 µs on the rig, with the next row. By itself, a follower 1.5 to 1.9 µs less in two quiet pairs | Kept | [rows-in-their-batches](rows-in-their-batches.md), [own-gains](own-gains.md) |
 | The indexer finds a row's table by one word, and locks once for a batch | 0.87 to 0.79 µs | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
 | Scan the applications' table only after a change | 1.4 ms a scan, ten times a second | Kept | [rows-in-their-batches](rows-in-their-batches.md) |
 | Append the record straight from the batches | Worse: the drain 2.60 to 2.78 µs | Dropped | [rows-in-their-batches](rows-in-their-batches.md) |
@@ -331,9 +331,9 @@ This includes compaction, history, and the record's files and index.
 | A busy node leaves the tree to the others | 0.8 to 1.0 µs, but it could give no receipts | Not built | [rows-in-their-batches](rows-in-their-batches.md) |
 | The ledger's keys without strings | About 1% of a run | Dropped | [rows-in-their-batches](rows-in-their-batches.md) |
 | Counters in place with a ring, from the drain to the flush | A prototype with no readers: drain and flush 2.49 to 2.13 µs | Dropped | [unfetched-counters](unfetched-counters.md) |
-| Write buffers of 512 MiB | Scaled replay: flush 2.02 to 1.73 µs, compaction 1.72 to 1.09 | Kept | [write-buffer-size](write-buffer-size.md) |
+| Write buffers of 512 MiB | Scaled replay: flush 2.02 to 1.73 µs, compaction 1.72 to 1.09. An overloaded rig's flush 2.7 to 1.7 µs | Kept | [write-buffer-size](write-buffer-size.md), [own-gains](own-gains.md) |
 | Merge tables in Java, through RocksDB's compaction service | A row 0.52 to 0.21 µs | Kept | [own-merges](own-merges.md) |
-| The drain and the flush in short turns | Excess p99 13.3 to 12.7 ms, the mean of four runs, with turns of 2 ms | Kept, with 4 ms | [even-work](even-work.md) |
+| The drain and the flush in short turns | Excess p99 13.3 to 12.7 ms, the mean of four runs, with turns of 2 ms. The drain's turns of 4 ms showed none in eleven pairs | Kept, with 4 ms | [even-work](even-work.md), [own-gains](own-gains.md) |
 | Pause all work after the commit, as a ceiling | Excess 5.5; 15.7 to 4.9; 12.8 ms | Only a probe | [even-work](even-work.md) |
 | No proactive collections | None: as many cycles | Dropped | [even-work](even-work.md) |
 | G1 with a goal of 10 ms | Worse: excess p99 13 to 26 ms | Dropped | [even-work](even-work.md) |
@@ -343,8 +343,8 @@ This includes compaction, history, and the record's files and index.
 | Sort a finished file's rows by counting | 0.26 to 0.11 µs | Kept | [engine-cost](engine-cost.md) |
 | Make the salts of 64 leaves at once | The tree 0.74 to 0.70 µs | Kept | [engine-cost](engine-cost.md) |
 | The archive stores a round of up to 20 chunks while the last is read back | 33,000 to 110,000 a second before, and all of 200,000 after, behind delays of 20 to 100 ms | Kept | [distant-buckets](distant-buckets.md) |
-| Wake the feeds once a round | None shown on whole nodes; 8.4 to 7.8 µs for feeds and port in one noisy pair | Kept | [cost-of-everything-on](cost-of-everything-on.md) |
-| Move feeds off the leader | Not timed. They took 13% of a leader | Kept | [cost-of-everything-on](cost-of-everything-on.md) |
+| Wake the feeds once a round | None shown on whole nodes; 8.4 to 7.8 µs for feeds and port in one noisy pair. By itself, about 0.25 µs of `feed` | Kept | [cost-of-everything-on](cost-of-everything-on.md), [own-gains](own-gains.md) |
+| Move feeds off the leader | A leader at 50,000 a second takes 2 to 5 µs less | Kept | [cost-of-everything-on](cost-of-everything-on.md), [own-gains](own-gains.md) |
 | Fetch events' rows ahead; join their JSON without a copy | None | Dropped | [cost-of-everything-on](cost-of-everything-on.md) |
 
 ## Engine and caches
@@ -437,7 +437,7 @@ This includes compaction, history, and the record's files and index.
 | `core`, the packer and the log's writer at nice -10 | Excess 15.5; 40 to 14.1; 38 ms at 90,000 a second | Kept | [idle-class](idle-class.md) |
 | Pin `core` to one processor | The leader 20.2 to 17.4 µs, but p99 between nodes 8.5 to 10.4 ms | Dropped | [cheaper-messages](cheaper-messages.md) |
 | The port and executors at nice -5 | p99 51 to 39 ms on one crowded node | Dropped, as was nice 5 for the drain and flushes, which got no figure | [stretched-beats](stretched-beats.md) |
-| Priorities by the allowed cores | The follower's stages in the slowest writes, about 10 to 7.8 ms in one run; none within another | Kept | [commit-path](commit-path.md) |
+| Priorities by the allowed cores | The follower's stages in the slowest writes, about 10 to 7.8 ms in one run; none within another. In eleven pairs, p99 at 150,000 from 36 to 26 ms | Kept | [commit-path](commit-path.md), [own-gains](own-gains.md) |
 | Spin on every core of a virtual machine, so that none sleeps | Worse: a median wait of 57-87 to 84-119 ms | Dropped | [where-the-time-goes](where-the-time-goes.md) |
 | Pin the leader's sequencer, keep a core free for it, or give it nice -20 | None: 188,000, 184,000 and 200,000 a second, against 190,000 to 197,000 | Dropped | [overload](overload.md) |
 
