@@ -273,6 +273,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Each change's own gain](own-gains.md) | Fifteen changes timed on whole nodes, five with no gain that shows, and each stage beside its floor |
 | [The figures of 0.5.0](figures-of-the-fifth-release.md) | Every run on one machine beside 0.4.0, and which aims were missed |
 | [Release 0.5.0 on seven machines](release-on-seven-machines.md) | Market close, lost leaders and regions, and the drill at 300 million keys, beside 0.4.0 |
 | [Hunting the check's races](hunting-races.md) | Every test on real nodes was read for what it assumes. Five of the causes were the product's |
