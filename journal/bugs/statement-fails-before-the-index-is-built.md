@@ -12,6 +12,9 @@ Kind: promise. State: fixed.
 
 A reviewer (a model) saw that an index whose code always throws would count as being built for good, on every node. It no longer does, until it has caught up once (`FailingIndexerTest`).
 
+**That mended only the time.** In the next whole try the statement failed for good again, with `OutOfMemoryError`. The replica's backlog and its rebuild kept 1.9 of its 3 GiB of heap, against 0.2 to 0.6 on the others, and the guard of the heap blames any run that allocates much in a full heap.
+Such a query now gets `UNAVAILABLE` too. The guard itself is unchanged, so by reading it can still blame a large query that uses no index, on a node that is catching up.
+
 Keeping the node from serving until its index is built was rejected, since payments need none. So was refusing such queries at once: in a small store they are quick, and a restored cluster has no node with an index.
 
-**Test.** `IndexedStatementsTest.aStatementThatRunsOutOfTimeMayBeAskedAgainUntilTheIndexIsBuilt`.
+**Test.** `IndexedStatementsTest.aStatementThatRunsOutOfTimeMayBeAskedAgainUntilTheIndexIsBuilt`, and `UnindexedQueryTest`.

@@ -49,6 +49,12 @@ final class RunFailures {
       }
     }
     log(request, thrown);
+    if (thrown instanceof OutOfMemoryError && run.lackedIndex()) {
+      // The rebuild takes much of the heap, and the run has to read far more than it would.
+      return TidemarkException.unavailable(
+              "this node is still indexing the record, and had no room for " + nameOf(request))
+          .withCause(thrown);
+    }
     // The exception's own message stays in the log: it may hold what the caller must not read.
     TidemarkException refusal =
         thrown instanceof EngineException

@@ -287,6 +287,11 @@ final class TransactionContext implements StoredTransaction {
     return options.recordIndexes().viewOf(owner, snapshot);
   }
 
+  /** Whether the run has asked for an index that this node is still building. */
+  boolean lackedIndex() {
+    return reads.lackedIndex();
+  }
+
   @Override
   public @Nullable KeptRecord keptRecord(Table table) {
     Application owner = ownerForQuery(table);

@@ -38,6 +38,10 @@ public final class ReadTimer {
     lackedIndex = true;
   }
 
+  public boolean lackedIndex() {
+    return lackedIndex;
+  }
+
   /** The refusal of a run that is past its time limit. */
   public TidemarkException overdue(String what) {
     if (lackedIndex) {
