@@ -1,7 +1,7 @@
 # Coming back at 300 million keys
 
 **Decided:** The leader reads a lagging follower's log ahead of sending it. A node fills its hot cache and rebuilds its index on several threads, and warns clients off while the cache fills. While it applies a backlog, the cache and the receipts' tree wait.
-**Still holds:** Yes. A restarted follower now catches up at the peak. An empty replica [gains on the log](release-on-seven-machines.md#the-drill-at-300-million-keys), but has not been seen to catch up.
+**Still holds:** Yes. A restarted follower now catches up at the peak. So does [an empty replica](release-on-seven-machines.md#the-second-visit).
 
 ## The problem
 
