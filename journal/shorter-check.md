@@ -116,4 +116,4 @@ In the next such check that test ran out of its time. Twelve clusters had saved 
 
 With eight, the check of 0.5.0 still failed in five runs of six, each time in another test. Most of [those races](steady-tests.md) needed a thread that was kept waiting.
 In the check's first minutes, beside other builds, some thread waited for a core 60% of the time, and those are the minutes in which the longest classes run. So it now runs six clusters.
-That mends no race, and makes the check longer. The races themselves were hunted at the old load and above it.
+That mends no race, and makes the check longer: 1,269 s in its first run, against 917 with eight on a machine of the same kind. The races themselves were hunted at the old load and above it.
