@@ -6,7 +6,7 @@
 
   <groupId>io.tidemark</groupId>
   <artifactId>tidemark-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <name>Tidemark</name>
   <description>A replicated, speculative, multi-version state store for settlement ledgers</description>

@@ -33,7 +33,7 @@
       <dependency>
         <groupId>io.tidemark</groupId>
         <artifactId>tidemark-parent</artifactId>
-        <version>0.5.0</version>
+        <version>0.6.0</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
