@@ -406,12 +406,10 @@ public final class Archiver {
       boolean hasFollowed = follow(chain, reads.takeAll());
       lastRound = uploads.takeAll();
       writtenSeqno = lastRound.isEmpty() ? writtenSeqno : lastRound.getLast().last();
-      if (host.isOnlyRelease()) {
-        round.took(
-            host.nowNanos() - startNanos,
-            Math.max(chain.size(), lastRound.size()),
-            Math.max(progress.bytes() - readBefore, storedBytes));
-      }
+      round.took(
+          host.nowNanos() - startNanos,
+          Math.max(chain.size(), lastRound.size()),
+          Math.max(progress.bytes() - readBefore, storedBytes));
       return hasFollowed || !lastRound.isEmpty();
     } catch (IOException e) {
       round.shrink();

@@ -9,7 +9,7 @@ import java.time.Duration;
  * full and quick (journal/distant-buckets.md).
  */
 final class RoundSize {
-  /** Release 0.4.0 takes it that no more chunks than this are stored and not yet read back. */
+  /** The size of the first round, and of the one after a failure. */
   static final int SMALL = 4;
 
   static final int LARGEST = 20;

@@ -47,14 +47,6 @@ class RoundsTest {
   }
 
   @Test
-  void onlyFourChunksAreUnreadWhileAnEarlierReleaseMayRun() throws IOException {
-    ArchivedCluster cluster = behindBy(20, archive);
-    cluster.isOnlyRelease = false;
-
-    assertThat(storedInEachStep(cluster.nodes.getFirst(), 6)).containsExactly(4, 0, 4, 0, 4, 0);
-  }
-
-  @Test
   void roundsShrinkToWhatASlowBucketTakesInSeconds() throws IOException {
     ArchivedCluster cluster = behindBy(100, archive);
     Node writer = cluster.nodes.getFirst();
