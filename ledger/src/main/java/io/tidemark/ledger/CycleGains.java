@@ -37,16 +37,11 @@ final class CycleGains {
   /** Writes the rows of a cycle that ends now. */
   static void store(Transaction tx, String cycle, @Nullable String previous) {
     List<Row> first = scan(tx, Tables.POSITIONS, KeyRange.ALL, MOST_IN_ONE_STEP);
-    boolean hadPages =
-        previous != null && !tx.scan(Tables.CYCLES, CyclePage.allOf(previous), 1).isEmpty();
     Map<String, Long> inOwnRow = new TreeMap<>();
-    // Release 0.4.0 would misread pages.
-    if (hadPages || (first.size() > MOST_IN_ONE_ROW && tx.isOnlyRelease())) {
+    if (first.size() > MOST_IN_ONE_ROW) {
       storePages(tx, cycle, previous, Bytes.EMPTY, first);
     } else {
-      List<Row> all =
-          first.size() < MOST_IN_ONE_STEP ? first : scanAll(tx, Tables.POSITIONS, KeyRange.ALL);
-      for (Line line : reckon(tx, null, KeyRange.ALL, all).lines) {
+      for (Line line : reckon(tx, null, KeyRange.ALL, first).lines) {
         inOwnRow.put(line.position(), line.exactGain());
         if (line.gain() != 0) {
           Bytes key = Bytes.utf8(line.position());

@@ -46,7 +46,7 @@ public record CyclePage(List<Line> lines) {
     return key.asUtf8().lines().findFirst().orElseThrow();
   }
 
-  static KeyRange allOf(String cycle) {
+  private static KeyRange allOf(String cycle) {
     return KeyRange.prefix(key(cycle, ""));
   }
 

@@ -35,7 +35,6 @@ final class Holds {
     }
     requireRulesAllow(
         tx, Rules.in(tx), Kind.HOLD, hold, hold.amount(), hold.message(), hold.reference());
-    References.requireStorable(tx, hold.reference());
     Bytes key = Bytes.utf8(hold.hold());
     // A name stays taken, or a late capture of the old hold would be paid from the new one.
     if (tx.get(Tables.HOLDS, key) != null

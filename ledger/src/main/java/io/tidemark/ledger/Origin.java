@@ -42,7 +42,6 @@ public record Origin(
 
   /** The same for a payment or a netting, whose reference follows if it has one. */
   static Encoder encode(Transaction tx, String bank, @Nullable String reference) {
-    References.requireStorable(tx, reference);
     String sender = tx.caller().name();
     Encoder out =
         new Encoder(reference == null ? Encoder.RECORD_FORMAT : Encoder.REFERENCED_FORMAT)

@@ -6,7 +6,6 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.api.procedure.Transaction;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,14 +26,6 @@ final class References {
             "reference must be text that is not empty, with no half of a surrogate pair");
       }
       Limits.require("the size of reference", reference.getBytes(UTF_8).length, MOST_BYTES);
-    }
-  }
-
-  /** The refusal can be retried, as a node that has just started does not know yet either. */
-  static void requireStorable(Transaction tx, @Nullable String reference) {
-    if (reference != null && !tx.isOnlyRelease()) {
-      throw TidemarkException.unavailable(
-          "a reference can be stored only once every node is upgraded to release 0.5.0; until then, leave it out");
     }
   }
 

@@ -51,7 +51,7 @@ class LookUpTest extends LedgerFixture {
   }
 
   @Test
-  void aReferenceWaitsForTheLastUpgradeAndARowWithoutOneIsAsBefore() {
+  void onlyARowWithAReferenceHasTheFormatForOne() {
     var legs = List.of(new Netting.Leg("a/1", -1), new Netting.Leg("b/1", 1));
     hold("a/plain", 5, null);
     Map<String, Object> calls =
@@ -61,9 +61,6 @@ class LookUpTest extends LedgerFixture {
             Ledger.CAPTURE, new Capture("a/plain", 1L, null, null, "r"),
             Ledger.NET, new Netting("EUR", legs, null, "r"));
 
-    store.isOnlyRelease = false;
-    calls.forEach((name, arguments) -> assertRefused(ErrorCode.UNAVAILABLE, A, name, arguments));
-    store.isOnlyRelease = true;
     transfer(A, "a/1", "b/1", 10);
     assertThat(store.rows(Tables.PAYMENTS).values())
         .singleElement()

@@ -52,9 +52,6 @@ final class ModelStore {
   /** False to date transactions as release 0.2.0 did, by {@link #now} alone. */
   boolean keepsDatesInOrder = true;
 
-  /** False while a node of the release before this one remains. */
-  boolean isOnlyRelease = true;
-
   Bytes requestIdPrefix = Bytes.utf8("r");
   int readsOfLastCall;
 
@@ -283,11 +280,6 @@ final class ModelStore {
     @Override
     public boolean remembers(Table table, Bytes key) {
       return get(REMEMBERED, Bytes.utf8(table.name() + ':').concat(key)) != null;
-    }
-
-    @Override
-    public boolean isOnlyRelease() {
-      return isOnlyRelease;
     }
 
     @Override

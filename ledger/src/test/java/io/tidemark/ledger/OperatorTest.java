@@ -182,13 +182,12 @@ class OperatorTest extends LedgerFixture {
   }
 
   @Test
-  void aLargeCycleHasPagesOnlyOnceEveryNodeReadsThemAndFromThenOn() {
-    for (int i = 0; i < CycleGains.MOST_IN_ONE_ROW; i++) {
-      store.rows(Tables.POSITIONS).put(Keys.position("idle" + i, "EUR"), Bytes.ofLong(0));
-    }
+  void cyclesHavePagesFromTheFirstCloseOfALargeNetworkOn() {
     int day = 0;
-    for (boolean isOnlyRelease : List.of(false, true, false)) {
-      store.isOnlyRelease = isOnlyRelease;
+    for (int idle : List.of(0, CycleGains.MOST_IN_ONE_ROW, 0)) {
+      for (int i = 0; i < idle; i++) {
+        store.rows(Tables.POSITIONS).put(Keys.position("idle" + i, "EUR"), Bytes.ofLong(0));
+      }
       transfer(A, "a/1", "b/1", ++day);
       store.call(OPERATOR, Ledger.CLOSE, new Close("day" + day));
 

@@ -26,14 +26,14 @@ public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
   /** The version of release 0.3.0, from which on each term has a hash. */
   public static final int HEADS_PROTOCOL = 8;
 
-  /** The version of release 0.4.0, the oldest that this one can share a cluster with. */
-  public static final int OLDEST_PROTOCOL = 9;
+  /** The version of release 0.5.0, the oldest that this one can share a cluster with. */
+  public static final int OLDEST_PROTOCOL = 10;
 
   /**
-   * The version that release 0.5.0 brings in. Until a list with it is Committed, a node may go back
-   * to 0.4.0, so nothing is stored or sent that 0.4.0 cannot read.
+   * The version that release 0.6.0 brings in. Until a list with it is Committed, a node may go back
+   * to 0.5.0, so nothing is stored or sent that 0.5.0 cannot read.
    */
-  public static final int NEWEST_PROTOCOL = 10;
+  public static final int NEWEST_PROTOCOL = 11;
 
   /** A member's part in majorities. The ordinal is stored, so only add at the end. */
   public enum Suffrage {

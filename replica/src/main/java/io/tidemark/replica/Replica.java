@@ -352,7 +352,7 @@ public final class Replica {
         .require(
             ReadyCheck.CONFIRMED,
             !hasCaughtUp || consensus.hasLeftOldReleases(),
-            "a member may still run a release before 0.4.0; upgrade every such member");
+            "a member may still run a release before 0.5.0; upgrade every such member");
   }
 
   private void sendLater(String to, ReadIndex message) {

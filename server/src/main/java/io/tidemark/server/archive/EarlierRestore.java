@@ -2,7 +2,6 @@ package io.tidemark.server.archive;
 
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.Log;
-import io.tidemark.log.Membership;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.config.ArchiveConfig;
@@ -15,6 +14,9 @@ import java.io.IOException;
  * production or a rehearsal, it archives nothing, and only that release can still take over.
  */
 public final class EarlierRestore {
+  /** That of release 0.5.0, from which on every restore says whether it takes over. */
+  private static final int FIRST_PROTOCOL_WITH_PURPOSES = 10;
+
   private EarlierRestore() {}
 
   /** Call it before the node joins its peers. It changes nothing, here or in the archive. */
@@ -22,7 +24,10 @@ public final class EarlierRestore {
     ArchiveConfig settings = config.archive();
     TermHistory terms = log.terms();
     boolean isUpgraded =
-        log.members().latest().filter(m -> m.protocol() >= Membership.NEWEST_PROTOCOL).isPresent();
+        log.members()
+            .latest()
+            .filter(m -> m.protocol() >= FIRST_PROTOCOL_WITH_PURPOSES)
+            .isPresent();
     if (settings == null
         || config.incarnation() == 0
         || terms.size() == 0
@@ -35,7 +40,7 @@ public final class EarlierRestore {
       throw new ConfigException(
           "archive",
           "names an archive that this restored cluster has not taken over, so it archives nothing,"
-              + " and release 0.5.0 does not run it. Its data is unchanged. If it is the real"
+              + " and this release does not run it. Its data is unchanged. If it is the real"
               + " cluster, start it under 0.4.0, run 'tidemark archive take-over' and 'tidemark"
               + " archive sync', and then upgrade. If it is a rehearsal or has never run, restore"
               + " again, with --rehearsal or --take-over");

@@ -22,7 +22,7 @@ public record ProtocolVersions(int oldest, int newest) {
 
   private String wayToUpgrade(ProtocolVersions theirs) {
     return theirs.newest < oldest
-        ? "Upgrade every node to release 0.4.0 first, or stop all nodes and upgrade them together"
+        ? "Upgrade every node to release 0.5.0 first, or stop all nodes and upgrade them together"
         : "Upgrade one release at a time";
   }
 

@@ -322,8 +322,8 @@ class PeersTest {
 
   @Test
   void aNodeOfAReleaseBeforeTheLastIsToldTheWayToUpgrade() {
-    assertThatThrownBy(() -> ProtocolVersions.SPOKEN.agreeWith(new ProtocolVersions(7, 8)))
-        .hasMessageContainingAll("release 0.4.0 first", "stop all nodes");
+    assertThatThrownBy(() -> ProtocolVersions.SPOKEN.agreeWith(new ProtocolVersions(8, 9)))
+        .hasMessageContainingAll("release 0.5.0 first", "stop all nodes");
   }
 
   @Test

@@ -32,7 +32,6 @@ public record Survivors(Map<String, Survivor> answers, Duration askingTook) {
     return Survivor.newBuilder()
         .setSerial(serial)
         .addAllRevoked(revocations.keys())
-        .setTakesLossNotes(true) // Release 0.4.0 asks.
         .setEpochMillis(now.toEpochMilli())
         .build();
   }

@@ -54,13 +54,9 @@ public final class AuditedCalls {
     if (request.operation() instanceof Operation.Call(String procedure, Bytes arguments)
         && tx.catalog().isAudited(procedure)
         && (hasWritten || procedure.startsWith("sys."))) {
-      if (tx.isOnlyRelease()) {
-        byte[] row =
-            PackedCall.pack(request.caller(), request.serial(), procedure, arguments, accesses);
-        store(at, row, arguments.concat(tx.requestId()), rows);
-      } else {
-        store(actOf(request, at, procedure, arguments), tx.requestId(), rows);
-      }
+      byte[] row =
+          PackedCall.pack(request.caller(), request.serial(), procedure, arguments, accesses);
+      store(at, row, arguments.concat(tx.requestId()), rows);
     } else if (request.operation() instanceof Operation.Commit commit && hasWritten) {
       List<Mutation> all = commit.mutations();
       List<Mutation> owned = all.stream().filter(AuditedCalls::mayBeAMembers).toList();

@@ -68,7 +68,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @ParameterizedClass
 @MethodSource("versions")
 class FrozenFormatsIT {
-  private static final String FIRST_WITH_NEWEST_PROTOCOL = "0.5.0";
+  private static final String FIRST_WITH_NEWEST_PROTOCOL = "0.6.0";
 
   @Parameter Path frozen;
   @TempDir Path folder;

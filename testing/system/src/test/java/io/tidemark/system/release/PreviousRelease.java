@@ -13,8 +13,10 @@ import java.nio.file.Path;
 record PreviousRelease(String version, String commit) {
   static final PreviousRelease THIRD =
       new PreviousRelease("0.3.0", "7e9014ae6148ed72de70c9991e9c8c9ee15e4e75");
-  static final PreviousRelease LAST =
+  static final PreviousRelease FOURTH =
       new PreviousRelease("0.4.0", "903f8db4e7b40834f473ff48b6b227b241db88bc");
+  static final PreviousRelease LAST =
+      new PreviousRelease("0.5.0", "e416c52bba955d58258822a90042cdffeb32df31");
 
   private static final Path CHECKOUT = Path.of("../..").toAbsolutePath();
 

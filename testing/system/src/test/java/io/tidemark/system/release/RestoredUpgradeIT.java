@@ -35,7 +35,7 @@ class RestoredUpgradeIT {
   @Test
   void itIsRefusedUntilTheClusterHasTakenOverAndThenServesBanks(@TempDir Path scratch)
       throws IOException {
-    String previous = "'" + PreviousRelease.LAST.install(scratch).resolve("bin/tidemark") + "' ";
+    String previous = "'" + PreviousRelease.FOURTH.install(scratch).resolve("bin/tidemark") + "' ";
     var shell = new Shell(folder);
     String archive = "file://" + Files.createDirectory(folder.resolve("archive"));
     int port = Ports.find(6);

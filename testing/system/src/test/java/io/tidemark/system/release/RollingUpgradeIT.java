@@ -120,8 +120,7 @@ class RollingUpgradeIT {
     cluster.reinstall(FIRST, CURRENT);
     traffic.awaitProgress();
     leadBy(FIRST, cluster, traffic);
-    shell.failsInTheEnd(
-        REFERENCED + " --node " + FIRST + " --timeout", "once every node is upgraded");
+    shell.eventually(REFERENCED + " --node " + FIRST, "no_such_account");
     cluster.reinstall(SECOND, CURRENT);
     traffic.awaitProgress();
 
@@ -148,7 +147,7 @@ class RollingUpgradeIT {
     cluster.stop(SECOND);
     traffic.awaitProgress();
     cluster.run(previous, "archive sync");
-    shell.ok(prepareRestore(previous, "rehearsal"));
+    shell.ok(prepareRestore(previous, "rehearsal") + " --rehearsal");
     cluster.start(CURRENT, SECOND);
   }
 
@@ -159,7 +158,6 @@ class RollingUpgradeIT {
 
     cluster.reinstall(LAST, CURRENT);
     Await.until("the mark", Duration.ofMinutes(2), () -> cluster.logs().contains(MARK));
-    shell.eventually(REFERENCED, "no_such_account");
     traffic.awaitProgress();
 
     List<String> histories =
