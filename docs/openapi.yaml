@@ -1973,6 +1973,7 @@ components:
         message: {type: string}
         reference: {type: string}
         origin: {$ref: "#/components/schemas/Origin"}
+        more_legs: {type: boolean, description: "True if the legs do not fit in one page, and the next match has more of them."}
     PaymentsAnswer:
       type: object
       required: [result, declined, as_of, committed]

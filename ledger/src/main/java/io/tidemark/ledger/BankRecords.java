@@ -62,7 +62,7 @@ final class BankRecords implements EntrySource {
     }
   }
 
-  /** Lets a later query check that it sees the same history. */
+  /** The row that a place follows, and the transaction that wrote it. */
   record LastRow(String table, Bytes owner, TxId txid) {
     LastRow {
       Require.present("table", table);
@@ -84,7 +84,7 @@ final class BankRecords implements EntrySource {
   /** The next row of one source, and what gives the rest of them. */
   private record Head(OwnedRow first, Supplier<@Nullable OwnedRow> rest) {}
 
-  private final Reader reader;
+  private final Transaction reader;
   private final List<RecordOwner> owners;
   private final Statements.Query query;
   private final Set<String> currencies;

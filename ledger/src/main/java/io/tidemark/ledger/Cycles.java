@@ -99,8 +99,7 @@ public final class Cycles {
   private static Row resume(Transaction tx, Bytes cursor) {
     String[] parts = cursor.asUtf8().split(BEFORE_ID, 2);
     if (parts.length == 2) {
-      Listing.requireVersion(
-          tx, Tables.CYCLES, Bytes.utf8(parts[0]), TxId.parse(parts[1]), row -> true);
+      tx.requireInHistory(TxId.parse(parts[1]));
     }
     return find(tx, parts[0]);
   }

@@ -12,6 +12,7 @@ import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Retired;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.api.procedure.Transaction;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>That holds only within one history. So a place either follows a row, whose whole ID it holds,
  * or it follows the retired rows, and then the cursor's {@link Seal} says of which history.
  */
-record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> decoder) {
+record Listing<T>(Transaction reader, Table table, Bytes owner, Function<Row, T> decoder) {
   /** A search looks at no more than this many pages of records that are a little too old. */
   private static final int SKIPPED_PAGES = 40;
 
@@ -198,64 +199,29 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
   }
 
   private Bytes resume(Bytes cursor, @Nullable Seal seal, Predicate<Row> shown) {
-    Bytes kept = seal == null ? null : seal.pastRetired(reader, cursor);
-    if (kept != null) {
-      return owner.concat(kept);
+    if (seal != null) {
+      reader.requireInHistory(seal.txid());
     }
-    Bytes from = owner.concat(cursor);
     int checkAt = RecordKey.STAMP_BYTES + Long.BYTES;
     if (cursor.length() >= checkAt && cursor.byteAt(0) == RecordKey.MARK) {
       Bytes key = owner.concat(cursor.slice(0, RecordKey.STAMP_BYTES));
       long term = cursor.slice(RecordKey.STAMP_BYTES, checkAt).asLong();
       Bytes given = cursor.slice(checkAt, cursor.length());
-      requireSeen(
-          reader,
-          table,
-          key,
-          new TxId(term, RecordKey.seqno(key)),
-          shown.or(row -> check(row).equals(given)));
-    } else if (seal != null && cursor.compareTo(RecordKey.after(Bytes.EMPTY, 0).from()) > 0) {
-      seal.requireIn(reader);
+      var txid = new TxId(term, RecordKey.seqno(key));
+      reader.requireInHistory(txid);
+      if (txid.seqno() > reader.retired().through().seqno()
+          && reader.scan(table, KeyRange.only(key), 1).stream()
+              .noneMatch(shown.or(row -> check(row).equals(given)))) {
+        throw TidemarkException.badRequest(
+            "the cursor is not from this listing; repeat the first page's other arguments");
+      }
     }
-    return from;
+    Bytes kept = seal == null ? null : seal.pastRetired(reader, cursor);
+    return owner.concat(kept == null ? cursor : kept);
   }
 
   private Bytes cursorAt(Bytes key) {
     return key.slice(owner.length(), key.length());
-  }
-
-  /**
-   * Refuses a cursor whose last row this version lacks. Going on from it would miss the rows that
-   * took the place of a transaction that was rolled back.
-   */
-  static void requireSeen(Reader reader, Table table, Bytes key, TxId txid) {
-    requireSeen(reader, table, key, txid, row -> true);
-  }
-
-  private static void requireSeen(
-      Reader reader, Table table, Bytes key, TxId txid, Predicate<Row> shown) {
-    if (txid.seqno() > reader.retired().through().seqno()) {
-      requireVersion(reader, table, key, txid, shown);
-    }
-  }
-
-  /**
-   * Refuses a cursor that rests on a row which this version has from another transaction, or lacks.
-   * Only the node knows whether that ID may yet arrive. It makes the error final if not.
-   */
-  static void requireVersion(
-      Reader reader, Table table, Bytes key, TxId txid, Predicate<Row> shown) {
-    if (reader.scan(table, new KeyRange(key, key.successor()), 1).stream()
-        .noneMatch(row -> row.version().equals(txid) && shown.test(row))) {
-      throw notHereYet(txid);
-    }
-  }
-
-  static TidemarkException notHereYet(TxId txid) {
-    return TidemarkException.about(
-        ErrorCode.UNAVAILABLE,
-        txid,
-        "the cursor follows %s, which is not here yet".formatted(txid));
   }
 
   /**
@@ -278,7 +244,7 @@ record Listing<T>(Reader reader, Table table, Bytes owner, Function<Row, T> deco
    * The owner's last record that is older than this time, or {@code low} if that is later. The
    * records after {@code low} must be in the order of their dates.
    */
-  static long seqnoBefore(Reader reader, Table table, Bytes owner, long low, long atMs) {
+  static long seqnoBefore(Transaction reader, Table table, Bytes owner, long low, long atMs) {
     return new Listing<>(reader, table, owner, row -> row).bisect(low, atMs);
   }
 

@@ -29,7 +29,7 @@ public record NettingShare(
   /**
    * With the longest names, message and reference, this many legs still fit in one result as JSON.
    */
-  private static final int ROW_LEGS = 64;
+  static final int ROW_LEGS = 64;
 
   /** One that has no reference. */
   public NettingShare(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The record of a transfer or a capture.
  *
  * @param hold the hold that was captured, or null for a transfer
- * @param txid the transaction that paid, in a listing that is followed. Elsewhere the row has it
+ * @param txid the transaction that paid, in a listing. Elsewhere the row has it
  */
 public record Payment(
     Origin origin,
@@ -73,14 +73,6 @@ public record Payment(
   /** Whether this is one of its two banks, or is null. */
   boolean concerns(@Nullable String bank) {
     return bank == null || bank.equals(Keys.bankOf(from)) || bank.equals(Keys.bankOf(to));
-  }
-
-  /** With only the fields of release 0.1.0, whose Java client refuses any other. */
-  Payment asInFirstRelease() {
-    Bytes binary = origin.requestIdBase64();
-    String requestId = binary == null ? origin.requestId() : binary.asUtf8();
-    var plain = new Origin(origin.atMs(), origin.sender(), requestId, null);
-    return new Payment(plain, from, to, amount, currency, hold, message, null);
   }
 
   /** Leaves out the banks, which the key names. */

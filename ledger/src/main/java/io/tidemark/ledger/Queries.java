@@ -53,7 +53,7 @@ public final class Queries {
    *
    * @param sinceMs starts at the first payment from about that time
    * @param cursor the {@code next} of the page before
-   * @param follow true to get each payment's ID, and a {@code next} even on the last page, from
+   * @param follow true to get {@code more}, and a {@code next} even on the last page, from
    *     which a later call gets all that has committed since
    */
   public record Between(
@@ -175,11 +175,7 @@ public final class Queries {
   static Payments payments(Transaction tx, Between query) {
     Bytes prefix = Keys.payments(query.payer(), query.payee());
     boolean follow = Objects.equals(query.follow(), true);
-    Function<Row, Payment> decoder =
-        row -> {
-          Payment paid = Payment.decode(row.key(), row.value(), row.version());
-          return follow ? paid : paid.asInFirstRelease();
-        };
+    Function<Row, Payment> decoder = row -> Payment.decode(row.key(), row.value(), row.version());
     var listing = new Listing<>(tx, Tables.PAYMENTS, prefix, decoder);
     Listing.Page<Payment> page;
     boolean whole = reads(tx, Tables.PAYMENTS.readRule(), prefix);

@@ -1,7 +1,9 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
+import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.KeptRecord;
@@ -33,11 +35,15 @@ public final class ReferenceSearch {
 
   private static final int READ_BYTES = 8 << 10;
 
+  /** The rest of a match fits in the result of a call. */
+  private static final int MOST_LEG_BYTES = Limits.QUERY_RESULT_BYTES - Limits.RESULT_BYTES;
+
   /**
    * A transfer or a capture, which has {@code from}, {@code to} and {@code amount}; or a {@link
    * NettingShare}, which has {@code party} and {@code legs}.
    *
    * @param kind {@code transfer}, {@code capture} or {@code netting}
+   * @param moreLegs true if the share is too large for one page, and the next match has more of it
    */
   public record Match(
       TxId txid,
@@ -51,7 +57,13 @@ public final class ReferenceSearch {
       @Nullable List<Netting.Leg> legs,
       @Nullable String message,
       String reference,
-      Origin origin) {}
+      Origin origin,
+      @Nullable Boolean moreLegs) {
+
+    private Match withLegs(List<Netting.Leg> all, @Nullable Boolean more) {
+      return new Match(txid, kind, from, to, amount, currency, hold, party, all, message, reference, origin, more);
+    }
+  }
 
   /**
    * Some of the matches.
@@ -62,40 +74,46 @@ public final class ReferenceSearch {
   public record Page(
       List<Match> payments, @Nullable Bytes next, boolean more, @Nullable Boolean givenUp) {}
 
-  /**
-   * Where a search goes on.
-   *
-   * @param version that of its first page, at which it ends
-   * @param split what had retired then. The rows after it are listed first
-   * @param passed the last transaction that is done. It is below {@code split} in the second part
-   * @param number the first row of the next transaction that is not done
-   */
-  private record Cursor(TxId version, long split, long passed, long number) {
-    private static final int BYTES = 5 * Long.BYTES;
+  /** A match, to which a netting's further rows are added, and the place before it. */
+  private static final class Hit {
+    private final SearchCursor before;
+    private final Match first;
+    private final List<Netting.Leg> legs = new ArrayList<>();
+    private long rows = 1;
+    private long legBytes;
+    private @Nullable Boolean moreLegs;
 
-    static Cursor decode(Bytes bytes) {
-      long[] parts = new long[5];
-      if (bytes.length() == BYTES) {
-        ByteBuffer.wrap(bytes.array()).asLongBuffer().get(parts);
+    Hit(Match first, SearchCursor before) {
+      this.first = first;
+      this.before = before;
+      if (first.legs() != null) {
+        legs.addAll(first.legs());
+        legBytes = Json.write(legs).length();
       }
-      if (bytes.length() != BYTES || Arrays.stream(parts).anyMatch(part -> part < 0)) {
-        throw TidemarkException.badRequest("the cursor is not from a search by reference");
-      }
-      return new Cursor(new TxId(parts[0], parts[1]), parts[2], parts[3], parts[4]);
     }
 
-    Bytes encode() {
-      ByteBuffer bytes = ByteBuffer.allocate(BYTES);
-      bytes.asLongBuffer().put(new long[] {version.term(), version.seqno(), split, passed, number});
-      return Bytes.wrap(bytes.array());
+    /** Takes a row if it goes on with this share, as one does that follows a full row of it. */
+    boolean join(Match row, long number) {
+      if (row.legs() == null
+          || number != before.number() + rows
+          || legs.size() != rows * NettingShare.ROW_LEGS
+          || !row.withLegs(List.of(), null).equals(first.withLegs(List.of(), null))) {
+        return false;
+      }
+      legBytes += Json.write(row.legs()).length();
+      if (legBytes > MOST_LEG_BYTES) {
+        moreLegs = true;
+        return false;
+      }
+      legs.addAll(row.legs());
+      rows++;
+      return true;
     }
 
-    Cursor at(long nowPassed, long nextNumber) {
-      return new Cursor(version, split, nowPassed, nextNumber);
+    Match match() {
+      return first.legs() == null ? first : first.withLegs(legs, moreLegs);
     }
   }
-
-  private record Hit(Match match, Cursor before) {}
 
   private final Transaction tx;
   private final KeptRecord kept;
@@ -124,19 +142,22 @@ public final class ReferenceSearch {
       throw TidemarkException.badRequest("ask for a reference with a query, and not a call");
     }
     long retired = tx.retired().through().seqno();
-    Cursor start =
-        cursor == null ? new Cursor(kept.version(), retired, retired, 0) : Cursor.decode(cursor);
-    tx.requireReached(start.version);
+    int question = Objects.hash(reference, bank);
+    SearchCursor start =
+        cursor == null
+            ? new SearchCursor(question, kept.version(), retired, retired, 0)
+            : SearchCursor.decode(cursor, question);
+    tx.requireInHistory(start.version());
     return new ReferenceSearch(tx, kept, reference, bank).pageFrom(start);
   }
 
-  private Page pageFrom(Cursor start) {
-    Cursor at = start;
-    if (at.passed >= at.split) {
-      long end = Math.min(at.version.seqno(), kept.version().seqno());
+  private Page pageFrom(SearchCursor start) {
+    SearchCursor at = start;
+    if (at.passed() >= at.split()) {
+      long end = at.version().seqno();
       at = search(new IndexedRows(tx, kept, keys), at, end);
-      if (at.passed < end || at.split == 0) {
-        return page(at.passed < end ? at : null, false);
+      if (at.passed() < end || at.split() == 0) {
+        return page(at.passed() < end ? at : null, false);
       }
       at = at.at(0, 0);
       if (!hits.isEmpty()) {
@@ -145,23 +166,25 @@ public final class ReferenceSearch {
     }
     var rows = new IndexedRows(tx, kept, keys);
     long givenUp = rows.givenUp();
-    long end = Math.min(at.split, kept.version().seqno());
-    at = search(rows, at.passed < givenUp ? at.at(givenUp, 0) : at, end);
-    return page(at.passed < end ? at : null, givenUp > 0);
+    long end = Math.min(at.split(), kept.version().seqno());
+    at = search(rows, at.passed() < givenUp ? at.at(givenUp, 0) : at, end);
+    return page(at.passed() < end ? at : null, givenUp > 0);
   }
 
   /** Adds hits until the page has more than it can hold, or has read enough. */
-  private Cursor search(IndexedRows rows, Cursor start, long end) {
-    Cursor at = start;
-    while (at.passed < end) {
-      Part part = rows.read(at.passed, end);
+  private SearchCursor search(IndexedRows rows, SearchCursor start, long end) {
+    SearchCursor at = start;
+    while (at.passed() < end) {
+      Part part = rows.read(at.passed(), end);
       for (Appended each : part.rows()) {
         Row row = each.row();
         bytesRead += (long) ROW_BYTES + row.key().length() + row.value().length();
         long before = row.version().seqno() - 1;
         int number = RecordKey.number(row.key());
-        Match match = before > at.passed || number >= at.number ? match(each.table(), row) : null;
-        if (match != null && hits.size() <= Queries.PAGE_ROWS) {
+        Match match = before > at.passed() || number >= at.number() ? match(each.table(), row) : null;
+        if (match != null
+            && hits.size() <= Queries.PAGE_ROWS
+            && (hits.isEmpty() || !hits.get(hits.size() - 1).join(match, number))) {
           hits.add(new Hit(match, at.at(before, number)));
         }
       }
@@ -175,11 +198,14 @@ public final class ReferenceSearch {
   }
 
   /** {@code rest} is null if nothing is left to search. */
-  private Page page(@Nullable Cursor rest, boolean hasGivenUp) {
+  private Page page(@Nullable SearchCursor rest, boolean hasGivenUp) {
     List<Match> shown = Queries.fitting(hits, Hit::match);
-    Cursor next = shown.size() < hits.size() ? hits.get(shown.size()).before : rest;
+    if (shown.isEmpty() && !hits.isEmpty()) {
+      shown = List.of(hits.get(0).match()); // A large netting has a page to itself.
+    }
+    SearchCursor next = shown.size() < hits.size() ? hits.get(shown.size()).before : rest;
     return next != null
-        ? new Page(shown, next.encode(), true, null)
+        ? new Page(shown, next.encode(tx.isOnlyRelease()), true, null)
         : new Page(shown, null, false, hasGivenUp ? true : null);
   }
 
@@ -227,7 +253,8 @@ public final class ReferenceSearch {
               share.legs(),
               share.message(),
               reference,
-              share.origin())
+              share.origin(),
+              null)
           : null;
     }
     Payment paid = Payment.decode(row.key(), row.value());
@@ -244,7 +271,8 @@ public final class ReferenceSearch {
             null,
             paid.message(),
             reference,
-            paid.origin())
+            paid.origin(),
+            null)
         : null;
   }
 

@@ -56,7 +56,7 @@ final class RetiredEntries implements EntrySource {
     position = start;
     passed = Math.max(0, RecordKey.seqno(start.suffix()) - 1);
     if (start.last() != null) {
-      resumeWithin(start, start.last().txid());
+      resumeWithin(start);
     }
   }
 
@@ -110,16 +110,9 @@ final class RetiredEntries implements EntrySource {
     return position;
   }
 
-  /** A cursor may be from before its row retired, when that could still be undone. */
-  private void resumeWithin(Position start, TxId txid) {
+  private void resumeWithin(Position start) {
     fetch(passed, passed + 1);
     rows.removeIf(row -> row.suffix().compareTo(start.suffix()) < 0);
-    OwnedRow first = rows.peekFirst();
-    if (first == null
-        || !first.suffix().equals(start.suffix())
-        || !first.row().version().equals(txid)) {
-      throw Listing.notHereYet(txid);
-    }
     open(start.entry() + 1);
   }
 

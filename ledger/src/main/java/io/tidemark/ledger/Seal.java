@@ -71,20 +71,11 @@ record Seal(Bytes key, TxId txid) {
 
   /**
    * The first place that is kept, if a cursor at this place may go on from there instead. Both are
-   * keys without their owner. After a rollback, other rows may lie before another seal, so this
-   * version must have the same one.
+   * keys without their owner. The reader's history must have this seal.
    */
   @Nullable Bytes pastRetired(Reader reader, Bytes place) {
     long through = reader.retired().through().seqno();
     Bytes kept = RecordKey.after(Bytes.EMPTY, through).from();
-    if (through == 0 || through > txid.seqno() || place.compareTo(kept) >= 0) {
-      return null;
-    }
-    requireIn(reader);
-    return kept;
-  }
-
-  void requireIn(Reader reader) {
-    new Landmark(key, txid).requireIn(reader);
+    return through == 0 || through > txid.seqno() || place.compareTo(kept) >= 0 ? null : kept;
   }
 }

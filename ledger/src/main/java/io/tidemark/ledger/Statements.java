@@ -11,10 +11,12 @@ import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Transaction;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,7 +149,7 @@ public final class Statements {
    * @param within the sums of the span's entries so far, by currency
    * @param after the same for those after the span
    * @param seal the newest, if the page was the last
-   * @param landmark the latest, if the cursor needs one and that is not its seal
+   * @param landmark the latest, unless the cursor has a later ID
    */
   private record Place(
       int question,
@@ -166,6 +168,23 @@ public final class Statements {
       within = new TreeMap<>(Require.present("within", within));
       after = new TreeMap<>(Require.present("after", after));
     }
+
+    /** The newest ID in it. All are of one history, so that one speaks for the others. */
+    TxId restsOn() {
+      BankRecords.LastRow last = position.last();
+      return Stream.of(
+              end,
+              last == null ? null : last.txid(),
+              seal == null ? null : seal.txid(),
+              landmark == null ? null : landmark.txid())
+          .filter(Objects::nonNull)
+          .max(Comparator.naturalOrder())
+          .orElse(TxId.ZERO);
+    }
+
+    Place at(BankRecords.Position next, Part nextPart, @Nullable Seal newest, @Nullable Landmark latest) {
+      return new Place(question, next, nextPart, end, untilAfter, foldsOpenings, within, after, newest, latest);
+    }
   }
 
   static Page page(Transaction tx, Query query) {
@@ -173,11 +192,13 @@ public final class Statements {
     Bytes bank = Queries.readable(tx, Tables.AVAILABLE.readRule(), Keys.bank(query.owner()));
     Place resumed = query.cursor() == null ? null : resume(query);
     if (resumed != null) {
-      requireItsHistory(tx, query, resumed);
+      // This comes first, as a version of another history may lack the account or the cycle.
+      tx.requireInHistory(resumed.restsOn());
     }
+    Row follows = query.afterCycle() == null ? null : Cycles.find(tx, query.afterCycle());
     Map<String, Long> balances = balances(tx, query, bank);
     var kept = new BankRecords(tx, query, balances.keySet());
-    Place place = resumed == null ? start(tx, query, kept) : resumed;
+    Place place = resumed == null ? start(tx, query, follows, kept) : resumed;
     long sinceMs = place.part == Part.BEFORE && query.since() != null ? millis(query.since()) : 0;
     var all =
         new StatementEntries(
@@ -217,25 +238,14 @@ public final class Statements {
     }
     boolean more = all.hasMore();
     Seal seal = more ? null : Seal.newest(tx);
+    TxId newest = place.at(all.position(), part, seal, null).restsOn();
     Bytes next =
-        Json.write(
-            new Place(
-                place.question,
-                all.position(),
-                part,
-                place.end,
-                place.untilAfter,
-                place.foldsOpenings,
-                place.within,
-                place.after,
-                seal,
-                needsLandmark(all.position(), place.untilAfter)
-                    ? Landmark.latestAfter(tx, seal)
-                    : null));
+        Json.write(place.at(all.position(), part, seal, Landmark.latestAfter(tx, newest, follows)));
     Instant until = query.until();
+    TxId close = follows == null ? place.end : follows.version();
     boolean hasEnded =
-        place.end != null
-            ? tx.isCommitted(place.end)
+        close != null
+            ? tx.isCommitted(close)
             : until == null || tx.reaches(Instant.ofEpochMilli(millis(until)));
     Boolean provisional = hasEnded ? null : true;
     if (more) {
@@ -249,30 +259,6 @@ public final class Statements {
           .removeIf(each -> each.getValue() == 0 && !place.within.containsKey(each.getKey()));
     }
     return new Page(entries, next, false, less(closing, place.within), closing, provisional);
-  }
-
-  /** This comes first, as a version without that history may lack the account or its payees. */
-  private static void requireItsHistory(Transaction tx, Query query, Place place) {
-    if (query.cycle() != null && place.end != null) {
-      Listing.requireVersion(tx, Tables.CYCLES, Bytes.utf8(query.cycle()), place.end, row -> true);
-    }
-    if (place.landmark != null) {
-      place.landmark.requireIn(tx);
-    } else if (place.seal != null && needsLandmark(place.position, place.untilAfter)) {
-      place.seal.requireIn(tx);
-    }
-    BankRecords.LastRow last = place.position.last();
-    if (last != null) {
-      RecordOwner owner = last.ownerIn(query.owner());
-      Listing.requireSeen(
-          tx, owner.table(), owner.key().concat(place.position.suffix()), last.txid());
-    }
-  }
-
-  /** Whether a cursor has a sequence number for which the ID of its last row does not speak. */
-  private static boolean needsLandmark(BankRecords.Position position, long untilAfter) {
-    BankRecords.LastRow last = position.last();
-    return last == null ? position.isStamp() || untilAfter > 0 : last.txid().seqno() < untilAfter;
   }
 
   /**
@@ -304,7 +290,7 @@ public final class Statements {
     return balances;
   }
 
-  private static Place start(Transaction tx, Query query, BankRecords records) {
+  private static Place start(Transaction tx, Query query, @Nullable Row follows, BankRecords records) {
     var position = BankRecords.Position.START;
     TxId end = null;
     TxId previous = null;
@@ -313,8 +299,8 @@ public final class Statements {
       previous = Cycles.previousClose(tx, close);
       position = previous == null ? position : BankRecords.Position.after(previous.seqno());
       end = close.version();
-    } else if (query.afterCycle() != null) {
-      position = BankRecords.Position.after(Cycles.find(tx, query.afterCycle()).version().seqno());
+    } else if (follows != null) {
+      position = BankRecords.Position.after(follows.version().seqno());
     } else if (query.since() != null) {
       position = records.before(millis(query.since()), Edges.countsFrom(tx, query.since()));
     }

@@ -188,7 +188,7 @@ class AccessTest extends LedgerFixture {
     store.moveToTerm(1);
     Bytes guessed = passed.next().slice(0, passed.next().length() - 2);
     assertRefused(
-        ErrorCode.UNAVAILABLE, C, Ledger.PAYMENTS, new Queries.Between("a", "b", null, guessed));
+        ErrorCode.BAD_REQUEST, C, Ledger.PAYMENTS, new Queries.Between("a", "b", null, guessed));
   }
 
   private Queries.Payments payments(Queries.Between query) {

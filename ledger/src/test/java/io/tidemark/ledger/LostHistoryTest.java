@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidemark.api.ErrorCode;
@@ -8,6 +9,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.procedure.Procedure;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,7 @@ class LostHistoryTest extends LedgerFixture {
   private final List<Poll> polls = new ArrayList<>();
   private int holds;
 
-  private record Poll(Principal caller, String query, String list, Map<String, Object> arguments) {
+  record Poll(Principal caller, String query, String list, Map<String, Object> arguments) {
     Poll with(String name, Object value) {
       Map<String, Object> more = new HashMap<>(arguments);
       more.put(name, value);
@@ -73,21 +75,93 @@ class LostHistoryTest extends LedgerFixture {
     }
   }
 
-  @Test
-  void aCursorAmongCyclesDoesNotOutliveTheirCloses() {
-    ModelStore.Backup backup = store.backup();
-    Runnable closeAll =
-        () ->
-            IntStream.range(0, 102)
-                .forEach(n -> store.call(ADMIN, Ledger.CLOSE, new Close("c" + n)));
-    closeAll.run();
-    var first = (Cycles.Page) store.call(A, Ledger.CYCLES, new Cycles.PageQuery(null));
-    var rest = new Cycles.PageQuery(first.next());
-    assertThat(((Cycles.Page) store.call(A, Ledger.CYCLES, rest)).cycles()).hasSize(2);
+  /** Each kind of cursor that is a place in the history which {@link #trade} makes. */
+  static List<Poll> placesInHistory() {
+    Map<String, Object> pair = Map.of("payer", "a", "payee", "b");
+    return List.of(
+        new Poll(B, Ledger.PAYMENTS, "payments", pair),
+        new Poll(B, Ledger.ENDED_HOLDS, "holds", pair),
+        new Poll(B, Ledger.NETTINGS, "nettings", Map.of("bank", "b")),
+        new Poll(B, Ledger.PAYMENT, "payments", Map.of("reference", "r")),
+        new Poll(B, Ledger.CYCLES, "cycles", Map.of()),
+        new Poll(B, Ledger.STATEMENT, "entries", Map.of("bank", "b")),
+        new Poll(B, Ledger.STATEMENT, "entries", Map.of("bank", "b", "cycle", "c0")),
+        new Poll(B, Ledger.STATEMENT, "entries", Map.of("bank", "b", "after_cycle", "c0")),
+        new Poll(B, Ledger.STATEMENT, "entries", Map.of("bank", "b", "after_cycle", "c101")));
+  }
 
-    backup.restore().run();
-    closeAll.run();
-    assertRefused(ErrorCode.UNAVAILABLE, A, Ledger.CYCLES, rest);
+  @Test
+  void everyQueryWithACursorIsTriedHereOrListsByName() {
+    Stream<String> byName = Stream.of(Ledger.BALANCES, Ledger.PLACED_HOLDS, Ledger.LIQUIDITY);
+
+    assertThat(new Ledger().procedures())
+        .filteredOn(
+            each ->
+                Stream.of(each.arguments().getRecordComponents())
+                    .anyMatch(field -> field.getName().equals("cursor")))
+        .map(Procedure::name)
+        .hasSameElementsAs(
+            Stream.concat(placesInHistory().stream().map(Poll::query), byName).toList());
+  }
+
+  @ParameterizedTest
+  @MethodSource("placesInHistory")
+  void aCursorOutlivesALaterLossButNotThatOfWhatItRestsOn(Poll first) {
+    store.hasKeptRecord = true;
+    ModelStore.Backup before = store.backup();
+    trade();
+    Poll rest = first.with("cursor", page(first).get("next").asText());
+    JsonNode expected = page(rest).get(first.list);
+
+    store.backup().restore().run();
+    assertThat(page(rest).get(first.list)).isEqualTo(expected);
+
+    before.restore().run();
+    trade();
+    trade();
+    assertThatThrownBy(() -> page(rest))
+        .isInstanceOfSatisfying(
+            TidemarkException.class,
+            refusal -> {
+              assertThat(refusal.code()).isEqualTo(ErrorCode.UNAVAILABLE);
+              assertThat(refusal.version().orElseThrow())
+                  .isStrictlyBetween(before.last(), new TxId(2, 0));
+            });
+  }
+
+  @Test
+  void aStatementAfterACloseThatMayBeUndoneIsProvisional() {
+    store.commitNoMore(ADMIN);
+    store.call(ADMIN, Ledger.CLOSE, new Close("c"));
+
+    var after = new Poll(B, Ledger.STATEMENT, "entries", Map.of("bank", "b", "after_cycle", "c"));
+
+    assertThat(page(after).path("provisional").asBoolean()).isTrue();
+  }
+
+  @Test
+  void aCursorOfAnotherListingIsRefused() {
+    trade();
+    var toB = new Poll(A, Ledger.PAYMENTS, "payments", Map.of("payer", "a", "payee", "b"));
+    Poll toC = toB.with("payee", "c").with("cursor", page(toB).get("next").asText());
+
+    assertRefused(ErrorCode.BAD_REQUEST, A, toC.query, toC.arguments);
+  }
+
+  /** Makes more than a page of everything. */
+  private void trade() {
+    store.call(ADMIN, Ledger.FUND, new Fund("a/1", 1000, "EUR", null));
+    var legs = List.of(new Netting.Leg("a/1", -1), new Netting.Leg("b/1", 1));
+    for (int n = 0; n < 102; n++) {
+      store.call(A, Ledger.TRANSFER, new Transfer("a/1", "b/1", 1, "EUR", null, "r"));
+      store.call(A, Ledger.NET, new Netting("EUR", legs, null));
+      act(3);
+      store.call(ADMIN, Ledger.CLOSE, new Close("c" + n));
+    }
+  }
+
+  private JsonNode page(Poll poll) {
+    return Json.MAPPER.valueToTree(store.call(poll.caller, poll.query, poll.arguments));
   }
 
   @Test
@@ -161,7 +235,7 @@ class LostHistoryTest extends LedgerFixture {
   private List<JsonNode> pages(Poll first) {
     List<JsonNode> pages = new ArrayList<>();
     for (Poll poll = first; pages.isEmpty() || pages.getLast().get("more").asBoolean(); ) {
-      pages.add(Json.MAPPER.valueToTree(store.call(poll.caller, poll.query, poll.arguments)));
+      pages.add(page(poll));
       poll = first.with("cursor", pages.getLast().get("next").asText());
     }
     return pages;

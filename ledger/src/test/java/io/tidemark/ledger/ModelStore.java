@@ -14,6 +14,7 @@ import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Index;
+import io.tidemark.api.procedure.KeptRecord;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Reader;
@@ -46,6 +47,10 @@ final class ModelStore {
   private final Map<List<Object>, TxId> versions = new HashMap<>();
   private int requests;
   private long term = 1;
+
+  /** Each term by its first sequence number. */
+  private final TreeMap<Long, Long> terms = new TreeMap<>(Map.of(0L, 0L, 1L, 1L));
+
   private boolean mayLackKeys;
   Instant now = Instant.ofEpochMilli(1_800_000_000_000L);
 
@@ -57,6 +62,9 @@ final class ModelStore {
 
   /** Whether procedures can read the retired rows, one transaction for each page. */
   boolean hasArchive;
+
+  /** Whether procedures can read the other rows in commit order, as queries on a node can. */
+  boolean hasKeptRecord;
 
   private Retired retired = Retired.NOTHING;
 
@@ -93,6 +101,8 @@ final class ModelStore {
   /** As if every transaction had been rolled back, and one like it had taken its place. */
   void moveToTerm(long other) {
     versions.replaceAll((_, id) -> new TxId(other, id.seqno()));
+    terms.put(1L, other);
+    term = other;
   }
 
   /** The state up to {@code last}. Restoring it begins a new term. */
@@ -112,7 +122,8 @@ final class ModelStore {
           versions.putAll(keptVersions);
           retired = keptRetired;
           requests = last;
-          term++;
+          terms.tailMap((long) last, false).clear();
+          terms.put(last + 1L, ++term);
         });
   }
 
@@ -218,6 +229,23 @@ final class ModelStore {
     @Override
     public Retired retired() {
       return retired;
+    }
+
+    @Override
+    public void requireInHistory(TxId id) {
+      if (id.seqno() > seqno || terms.floorEntry(id.seqno()).getValue() != id.term()) {
+        throw TidemarkException.about(ErrorCode.UNAVAILABLE, id, id + " is not here yet");
+      }
+    }
+
+    @Override
+    public boolean isCommitted(TxId writer) {
+      return committed == null || writer.seqno() < ((Tx) committed).seqno;
+    }
+
+    @Override
+    public KeptRecord keptRecord(Table table) {
+      return hasKeptRecord ? new UnindexedArchive() : null;
     }
 
     @Override
@@ -374,7 +402,12 @@ final class ModelStore {
       return hasArchive ? new UnindexedArchive() : null;
     }
 
-    private final class UnindexedArchive implements RetiredRecord {
+    private final class UnindexedArchive implements RetiredRecord, KeptRecord {
+      @Override
+      public TxId version() {
+        return new TxId(term, seqno);
+      }
+
       @Override
       public Part read(long after, long through) {
         List<Appended> rows = new ArrayList<>();

@@ -58,13 +58,23 @@ public interface Transaction extends Reader {
 
   /**
    * Refuses the request as {@code UNAVAILABLE} if this version is from before a transaction. Call
-   * it before saying that the transaction did not do something.
+   * it before saying that the transaction did not do something. An Invalid transaction passes, so a
+   * cursor needs {@link #requireInHistory}.
    */
   default void requireReached(TxId id) {}
 
   /**
-   * Whether the transaction that wrote one of this version's rows can no longer be undone. A call
-   * is always told so, since its own result would be undone too.
+   * Refuses the request unless this version has a transaction, and so all that came before that.
+   * Call it with the newest ID on which a cursor rests, such as the version of the last row of its
+   * page, since a rollback or a restore gives that sequence number to another transaction. The
+   * caller gets {@code ROLLED_BACK} or {@code LOST}, or {@code UNAVAILABLE} while the transaction
+   * may yet arrive.
+   */
+  default void requireInHistory(TxId id) {}
+
+  /**
+   * Whether this version has a transaction, and that can no longer be undone. To a call, all that
+   * its version has is Committed, since its own result would be undone too.
    */
   default boolean isCommitted(TxId writer) {
     return true;

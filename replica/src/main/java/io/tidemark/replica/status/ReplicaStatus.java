@@ -140,6 +140,13 @@ public record ReplicaStatus(
     return ofAnotherHistory != null ? ofAnotherHistory : rolledBack(awaited);
   }
 
+  /** Whether the log has both transactions, in this order. The later then descends from the other. */
+  public boolean leadsTo(TxId earlier, TxId later) {
+    return earlier.seqno() <= later.seqno()
+        && terms.termAt(earlier.seqno()) == earlier.term()
+        && terms.termAt(later.seqno()) == later.term();
+  }
+
   private @Nullable TxStatus statusInThisHistory(TxId id) {
     if (id.term() > committed.term()) {
       return null; // Whatever its sequence number, it may simply not have been issued.

@@ -169,6 +169,7 @@ final class Assembly implements AutoCloseable {
               .withWallClockDoubt(clock::doubt)
               .withUndatedIdsRefusedTo(undatedIds::refuses)
               .withOnlyRelease(() -> isOnlyRelease)
+              .withHistory((id, at) -> replica.replicaStatus().leadsTo(id, at.version()))
               .withRecordIndexes(indexing.indexes());
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       var signer =

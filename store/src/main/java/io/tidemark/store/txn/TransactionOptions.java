@@ -1,5 +1,6 @@
 package io.tidemark.store.txn;
 
+import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.store.Snapshot;
@@ -30,7 +31,15 @@ public record TransactionOptions(
     RunClock nanoClock,
     IndexFinder recordIndexes,
     Predicate<String> refusesUndatedIds,
-    BooleanSupplier isOnlyRelease) {
+    BooleanSupplier isOnlyRelease,
+    History history) {
+
+  /** Knows where the terms ended, which a store does not. */
+  @FunctionalInterface
+  public interface History {
+    /** Whether a version is known to descend from a transaction of an earlier term. */
+    boolean leadsTo(TxId earlier, Snapshot version);
+  }
 
   /** Finds an application's index of its record, for a query on one version. */
   @FunctionalInterface
@@ -52,7 +61,8 @@ public record TransactionOptions(
           System::nanoTime,
           (_, _) -> null,
           _ -> false,
-          () -> true);
+          () -> true,
+          (_, _) -> false);
 
   public TransactionOptions withRequestRetention(Duration retention) {
     return new TransactionOptions(
@@ -63,7 +73,8 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        isOnlyRelease);
+        isOnlyRelease,
+        history);
   }
 
   public TransactionOptions withClocks(InstantSource wall, RunClock nanos) {
@@ -75,7 +86,8 @@ public record TransactionOptions(
         nanos,
         recordIndexes,
         refusesUndatedIds,
-        isOnlyRelease);
+        isOnlyRelease,
+        history);
   }
 
   public TransactionOptions withWallClockDoubt(Supplier<Duration> doubt) {
@@ -87,7 +99,8 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        isOnlyRelease);
+        isOnlyRelease,
+        history);
   }
 
   public TransactionOptions withRecordIndexes(IndexFinder indexes) {
@@ -99,7 +112,8 @@ public record TransactionOptions(
         nanoClock,
         indexes,
         refusesUndatedIds,
-        isOnlyRelease);
+        isOnlyRelease,
+        history);
   }
 
   public TransactionOptions withUndatedIdsRefusedTo(Predicate<String> identities) {
@@ -111,7 +125,8 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         identities,
-        isOnlyRelease);
+        isOnlyRelease,
+        history);
   }
 
   public TransactionOptions withOnlyRelease(BooleanSupplier isOnly) {
@@ -123,6 +138,11 @@ public record TransactionOptions(
         nanoClock,
         recordIndexes,
         refusesUndatedIds,
-        isOnly);
+        isOnly,
+        history);
+  }
+
+  public TransactionOptions withHistory(History known) {
+    return new TransactionOptions(requestRetention, timeLimit, wallClock, wallClockDoubt, nanoClock, recordIndexes, refusesUndatedIds, isOnlyRelease, known);
   }
 }

@@ -265,13 +265,34 @@ final class TransactionContext implements StoredTransaction {
   @Override
   public void requireReached(TxId id) {
     if (snapshot.version().compareTo(id) < 0) {
-      throw failed(TidemarkException.about(ErrorCode.UNAVAILABLE, id, id + " is not here yet"));
+      throw notHereYet(id);
     }
   }
 
   @Override
+  public void requireInHistory(TxId id) {
+    if (!isInHistory(id)) {
+      throw notHereYet(id);
+    }
+  }
+
+  /** The store's owner makes this error final if the transaction can never arrive. */
+  private RuntimeException notHereYet(TxId id) {
+    return failed(TidemarkException.about(ErrorCode.UNAVAILABLE, id, id + " is not here yet"));
+  }
+
+  private boolean isInHistory(TxId id) {
+    TxId version = snapshot.version();
+    return id.seqno() <= version.seqno()
+        && (id.term() == version.term()
+            || id.equals(TxId.ZERO)
+            || (id.term() < version.term() && options.history().leadsTo(id, snapshot)));
+  }
+
+  @Override
   public boolean isCommitted(TxId writer) {
-    return !time.hasOwnVersion() || writer.seqno() <= snapshot.committedPart().version().seqno();
+    return isInHistory(writer)
+        && (!time.hasOwnVersion() || writer.seqno() <= snapshot.committedPart().version().seqno());
   }
 
   /** A call gets none, so that its stored result does not depend on the node that ran it. */

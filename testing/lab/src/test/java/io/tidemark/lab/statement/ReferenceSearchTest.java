@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Finding payments by reference, against a plain list of what was paid. */
 class ReferenceSearchTest {
@@ -186,6 +187,55 @@ class ReferenceSearchTest {
         .hasMessageContaining("not here yet");
     assertThatThrownBy(() -> page(AUDITOR, "rent", null, next.slice(1, next.length()), true))
         .hasMessageContaining("cursor");
+    assertThatThrownBy(() -> page(AUDITOR, "Rent", null, next, true))
+        .hasMessageContaining("not from this search");
+    assertThat(page(AUDITOR, "rent", null, next.slice(0, 5 * Long.BYTES), true))
+        .as("as release 0.5.0 issued it")
+        .isEqualTo(page(AUDITOR, "rent", null, next, true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 62, 66, 128, 300, Netting.MAX_LEGS / 2})
+  void eachNettingOfABatchIsFoundOnceForEachParty(int count) {
+    start(new MemoryEngine(), 300);
+    List<Netting.Leg> own = Collections.nCopies(count, new Netting.Leg("a/1", -1));
+    List<Netting.Leg> theirs = Collections.nCopies(count, new Netting.Leg("bb/1", 1));
+    List<Netting.Leg> legs = Stream.concat(own.stream(), theirs.stream()).toList();
+    var net = new Batch.Call(Ledger.NET, new Netting("EUR", legs, null, "rent"));
+    var _ = ledger.call(member("a"), Ledger.BATCH, new Batch(List.of(net, net)));
+
+    assertThat(matches(member("a"), "rent")).map(Match::legs).containsExactly(own, own);
+    assertThat(matches(AUDITOR, "rent")).map(Match::legs).containsExactly(own, theirs, own, theirs);
+  }
+
+  @Test
+  void aShareThatNoPageCanHoldSaysThatItGoesOn() {
+    start(new MemoryEngine(), 300);
+    String bank = "b".repeat(64);
+    String account = bank + "/" + "n".repeat(64);
+    var opened = new Open(List.of(new Open.NewAccount(account, "EUR", 0, null)));
+    var _ = ledger.call(OPERATOR, Ledger.OPEN, opened);
+    List<Netting.Leg> legs =
+        IntStream.range(0, Netting.MAX_LEGS)
+            .mapToObj(i -> new Netting.Leg(account, (i % 2 == 0 ? 1 : -1) * (1L << 40)))
+            .toList();
+    var netting = new Netting("EUR", legs, "\u0001".repeat(8192), "rent");
+    var _ = ledger.call(member(bank), Ledger.NET, netting);
+
+    List<Match> parts = matches(member(bank), "rent");
+
+    assertThat(parts).map(Match::moreLegs).containsExactly(true, null);
+    assertThat(parts).flatMap(Match::legs).isEqualTo(legs);
+  }
+
+  private List<Match> matches(Principal caller, String reference) {
+    ReferenceSearch.Page page = page(caller, reference, null, null, true);
+    List<Match> found = new ArrayList<>(page.payments());
+    while (page.more()) {
+      page = page(caller, reference, null, page.next(), true);
+      found.addAll(page.payments());
+    }
+    return found;
   }
 
   @Test
@@ -205,7 +255,9 @@ class ReferenceSearchTest {
         ledger.call(
             member(bank), Ledger.NET, new Netting("EUR", legs, "\u0001".repeat(8192), reference));
 
-    assertThat(search(member(bank), reference, null, () -> true)).hasSize(2);
+    assertThat(page(member(bank), reference, null, null, true).payments())
+        .map(Match::legs)
+        .containsExactly(legs);
     var statement = new Statements.Query(account, null, null, null, null, null, 10_000);
     assertThat(ledger.statement(statement, ledger.store.head(), () -> true).entries())
         .hasSize(128)
