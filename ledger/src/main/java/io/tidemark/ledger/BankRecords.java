@@ -6,7 +6,6 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.LedgerTime;
-import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.RetiredRecord;

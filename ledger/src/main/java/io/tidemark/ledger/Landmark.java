@@ -2,11 +2,10 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
+import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Reader;
-import io.tidemark.api.procedure.Table;
-import io.tidemark.api.Row;
 import java.util.Comparator;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -14,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A row from which a statement takes a sequence number: a period's, a cycle's, or the {@link
- * LedgerTime.Start}. Sequence numbers are used again, so the cursor carries the latest such row's ID.
+ * LedgerTime.Start}. Sequence numbers are used again, so the cursor carries the latest such row's
+ * ID.
  */
 record Landmark(Bytes key, TxId txid) {
   Landmark {

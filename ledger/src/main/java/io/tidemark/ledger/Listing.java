@@ -1,7 +1,6 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Order;
 import io.tidemark.api.Row;

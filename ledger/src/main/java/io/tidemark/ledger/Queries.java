@@ -53,8 +53,8 @@ public final class Queries {
    *
    * @param sinceMs starts at the first payment from about that time
    * @param cursor the {@code next} of the page before
-   * @param follow true to get {@code more}, and a {@code next} even on the last page, from
-   *     which a later call gets all that has committed since
+   * @param follow true to get {@code more}, and a {@code next} even on the last page, from which a
+   *     later call gets all that has committed since
    */
   public record Between(
       String payer,
@@ -134,11 +134,13 @@ public final class Queries {
     Set<String> banks = new LinkedHashSet<>();
     List<Row> funded = reader.scan(Tables.FUNDED, KeyRange.ALL, PAGE_ROWS);
     while (!funded.isEmpty()) {
+      int known = banks.size();
       funded.forEach(row -> banks.add(Keys.bankOf(row.key().asUtf8())));
       // A bank has a row for each of its currencies, and the rest of the last one's tell nothing.
       Bytes last = Keys.bank(Keys.bankOf(funded.get(funded.size() - 1).key().asUtf8()));
       var rest = new KeyRange(Objects.requireNonNull(KeyRange.prefix(last).to()), null);
-      funded = reader.scan(Tables.FUNDED, rest, PAGE_ROWS);
+      // Rows count among the keys that may be read, so this reads at most two for each bank.
+      funded = reader.scan(Tables.FUNDED, rest, Math.min(PAGE_ROWS, 2 * (banks.size() - known)));
     }
     return new BankList(List.copyOf(banks));
   }

@@ -1,9 +1,9 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
-import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.KeptRecord;
@@ -12,9 +12,7 @@ import io.tidemark.api.procedure.RetiredRecord.Appended;
 import io.tidemark.api.procedure.RetiredRecord.Part;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -61,7 +59,9 @@ public final class ReferenceSearch {
       @Nullable Boolean moreLegs) {
 
     private Match withLegs(List<Netting.Leg> all, @Nullable Boolean more) {
-      return new Match(txid, kind, from, to, amount, currency, hold, party, all, message, reference, origin, more);
+      return new Match(
+          txid, kind, from, to, amount, currency, hold, party, all, message, reference, origin,
+          more);
     }
   }
 
@@ -181,7 +181,8 @@ public final class ReferenceSearch {
         bytesRead += (long) ROW_BYTES + row.key().length() + row.value().length();
         long before = row.version().seqno() - 1;
         int number = RecordKey.number(row.key());
-        Match match = before > at.passed() || number >= at.number() ? match(each.table(), row) : null;
+        Match match =
+            before > at.passed() || number >= at.number() ? match(each.table(), row) : null;
         if (match != null
             && hits.size() <= Queries.PAGE_ROWS
             && (hits.isEmpty() || !hits.get(hits.size() - 1).join(match, number))) {

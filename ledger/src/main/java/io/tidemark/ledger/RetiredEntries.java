@@ -2,7 +2,6 @@ package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
-import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordIndex;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.RetiredRecord;

@@ -182,8 +182,13 @@ public final class Statements {
           .orElse(TxId.ZERO);
     }
 
-    Place at(BankRecords.Position next, Part nextPart, @Nullable Seal newest, @Nullable Landmark latest) {
-      return new Place(question, next, nextPart, end, untilAfter, foldsOpenings, within, after, newest, latest);
+    Place at(
+        BankRecords.Position next,
+        Part nextPart,
+        @Nullable Seal newest,
+        @Nullable Landmark latest) {
+      return new Place(
+          question, next, nextPart, end, untilAfter, foldsOpenings, within, after, newest, latest);
     }
   }
 
@@ -290,7 +295,8 @@ public final class Statements {
     return balances;
   }
 
-  private static Place start(Transaction tx, Query query, @Nullable Row follows, BankRecords records) {
+  private static Place start(
+      Transaction tx, Query query, @Nullable Row follows, BankRecords records) {
     var position = BankRecords.Position.START;
     TxId end = null;
     TxId previous = null;

@@ -6,6 +6,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Limits;
+import io.tidemark.api.TxId;
 import io.tidemark.ledger.Netting.Leg;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -81,21 +82,26 @@ class ListingTest extends LedgerFixture {
     assertThat(since(old).getFirst())
         .isEqualTo(
             new Payment(
-                new Origin(old, "a", "old-id", null), "a/1", "b/1", 7, "EUR", null, "rent", null));
+                new Origin(old, "a", "old-id", null),
+                "a/1",
+                "b/1",
+                7,
+                "EUR",
+                null,
+                "rent",
+                TxId.ZERO));
     assertThat(since(old)).hasSize(2);
     assertThat(since(old + 1)).extracting(Payment::amount).containsExactly(1L);
     store.rows(Tables.PAYMENTS).remove(key);
   }
 
   @Test
-  void aListingThatIsNotFollowedHasNoFieldThatStrictReadersWouldRefuse() {
-    transfer(A, "a/1", "b/1", 1);
+  void aListingThatIsNotFollowedHasTheSamePaymentsAndNoLastCursor() {
     store.requestIdPrefix = Bytes.wrap(new byte[] {'Z', (byte) 0xfc});
-    transfer(A, "a/1", "b/1", 1);
+    store.call(A, Ledger.TRANSFER, new Transfer("a/1", "b/1", 1, "EUR", null, "inv-17"));
     Object page = store.call(B, Ledger.PAYMENTS, new Queries.Between("a", "b", null, null));
-    assertThat(Json.write(page).asUtf8()).doesNotContain("next", "more", "txid", "base64");
-    assertThat(((Queries.Payments) page).payments().getLast().origin().requestId())
-        .startsWith("Z\uFFFD");
+    assertThat(Json.write(page).asUtf8()).doesNotContain("next", "more").contains("inv-17");
+    assertThat(((Queries.Payments) page).payments()).isEqualTo(follow(null).payments());
   }
 
   @Test

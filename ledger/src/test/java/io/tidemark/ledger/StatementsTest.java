@@ -260,12 +260,12 @@ class StatementsTest extends LedgerFixture {
   void aCyclesCursorDoesNotOutliveItsClose() {
     transfer(A, "a/1", "b/1", 1);
     transfer(A, "a/1", "b/1", 1);
+    ModelStore.Backup beforeClose = store.backup();
     store.call(OPERATOR, Ledger.CLOSE, new Close("monday"));
     var query = new Statements.Query("a/1", null, "monday", null, null, null, 1);
     Bytes next = ((Statements.Page) store.call(A, Ledger.STATEMENT, query)).next();
 
-    List.of(Tables.CYCLES, Tables.LAST_CYCLE, Tables.CLOSED_POSITIONS)
-        .forEach(undone -> store.rows(undone).clear());
+    beforeClose.restore().run();
     assertRefused(ErrorCode.UNAVAILABLE, A, Ledger.STATEMENT, query.at(next));
     transfer(A, "a/1", "b/1", 50);
     store.call(OPERATOR, Ledger.CLOSE, new Close("monday"));

@@ -13,6 +13,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.cli.export.Manifest.Scope;
 import io.tidemark.cli.export.Manifest.TableFile;
 import io.tidemark.cli.export.TableReader.Place;
+import io.tidemark.cli.user.WriterLock;
 import io.tidemark.client.Snapshot;
 import io.tidemark.client.TableInfo;
 import io.tidemark.client.TidemarkClient;
@@ -81,11 +82,13 @@ final class Export {
       throws IOException, InterruptedException {
     List<TableInfo> tables = snapshot.tables();
     Files.createDirectories(folder);
-    try (FileChannel lock = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE)) {
-      if (lock.tryLock() == null) {
-        throw new IOException("another export is writing to " + folder);
-      }
+    try (var _ = WriterLock.take(folder.resolve(LOCK), "another export is writing to " + folder)) {
       Progress before = progressIn(folder);
+      if (before == null
+          ? Files.exists(folder.resolve(Manifest.FILE))
+          : !before.scope().equals(scope)) {
+        throw new IOException("another export has just written to " + folder);
+      }
       Map<String, TableFile> saved = new HashMap<>();
       if (before == null) {
         saveProgress(List.of(), null);

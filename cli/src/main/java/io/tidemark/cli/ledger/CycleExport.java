@@ -12,6 +12,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.cli.ledger.AccountSums.Sum;
+import io.tidemark.cli.user.WriterLock;
 import io.tidemark.client.Answer;
 import io.tidemark.client.Snapshot;
 import io.tidemark.ledger.Credit;
@@ -36,8 +37,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVPrinter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +47,8 @@ public final class CycleExport {
   private static final String ENTRIES = "entries.csv";
   private static final String BALANCES = "balances.csv";
   private static final String DRAFT = ".part";
+  private static final String LOCK = "lock" + DRAFT;
+  private static final String LINE_END = "\r\n";
   private static final int ACCOUNTS_IN_MEMORY = 500_000;
 
   /** The one form that databases and spreadsheets all take for a time. */
@@ -91,13 +92,23 @@ public final class CycleExport {
         ask(Ledger.CYCLE, close, "no closed cycle is named " + cycle)
             .result(Cycles.Closed.class)
             .txid();
-    prepareFolder();
-    try (CSVPrinter entries =
+    var _ = leftovers(); // Before the lock's file is put into somebody else's folder.
+    try (var _ = WriterLock.take(folder.resolve(LOCK), "another export is writing to " + folder)) {
+      for (Path file : leftovers()) {
+        Files.delete(file);
+      }
+      writeFiles(banks);
+      Files.delete(folder.resolve(LOCK));
+    }
+    return new Summary(cycle, closed, banks.size(), entryCount, accountCount);
+  }
+
+  private void writeFiles(List<String> banks) throws IOException {
+    try (Writer entries =
             open(
                 ENTRIES,
                 "cycle,bank,txid,term,seqno,time_utc,kind,account,counterparty,amount,currency,sender,request_id,reference,message");
-        CSVPrinter balances =
-            open(BALANCES, "cycle,bank,account,currency,opening,closing,entries")) {
+        Writer balances = open(BALANCES, "cycle,bank,account,currency,opening,closing,entries")) {
       for (String each : banks) {
         write(each, entries, balances);
       }
@@ -110,10 +121,9 @@ public final class CycleExport {
     for (String name : List.of(ENTRIES, BALANCES)) {
       Files.move(folder.resolve(name + DRAFT), folder.resolve(name));
     }
-    return new Summary(cycle, closed, banks.size(), entryCount, accountCount);
   }
 
-  private void write(String bank, CSVPrinter entries, CSVPrinter balances) throws IOException {
+  private void write(String bank, Writer entries, Writer balances) throws IOException {
     try (var sums = new AccountSums(folder, ACCOUNTS_IN_MEMORY)) {
       Statements.Page last =
           read(
@@ -181,62 +191,69 @@ public final class CycleExport {
     return Keys.balance(entry.account(), entry.currency()).asUtf8();
   }
 
-  private void print(String bank, Entry entry, CSVPrinter out) throws IOException {
+  private void print(String bank, Entry entry, Writer out) throws IOException {
     entryCount++;
-    out.printRecord(
-        SpreadsheetText.cell(cycle),
-        SpreadsheetText.cell(bank),
-        SpreadsheetText.cell(entry.txid().toString()),
-        entry.txid().term(),
-        entry.txid().seqno(),
-        TIME.format(Instant.ofEpochMilli(entry.atMs())),
-        entry.kind(),
-        SpreadsheetText.cell(entry.account()),
-        SpreadsheetText.cell(entry.counterparty()),
-        entry.amount(),
-        entry.currency(),
-        SpreadsheetText.cell(entry.sender()),
-        SpreadsheetText.cell(entry.requestId()),
-        SpreadsheetText.cell(entry.reference()),
-        SpreadsheetText.cell(entry.message()));
+    out.write(
+        SpreadsheetText.row(
+                2,
+                SpreadsheetText.cell(cycle),
+                SpreadsheetText.cell(bank),
+                SpreadsheetText.cell(entry.txid().toString()),
+                entry.txid().term(),
+                entry.txid().seqno(),
+                TIME.format(Instant.ofEpochMilli(entry.atMs())),
+                entry.kind(),
+                SpreadsheetText.cell(entry.account()),
+                SpreadsheetText.cell(entry.counterparty()),
+                entry.amount(),
+                entry.currency(),
+                SpreadsheetText.cell(entry.sender()),
+                SpreadsheetText.cell(entry.requestId()),
+                SpreadsheetText.cell(entry.reference()),
+                SpreadsheetText.cell(entry.message()))
+            + LINE_END);
   }
 
   /** An account with nothing to show is left out, as it may have been opened after the close. */
-  private void print(String bank, Sum account, CSVPrinter out) throws IOException {
+  private void print(String bank, Sum account, Writer out) throws IOException {
     if (account.entries() > 0 || account.closing() != 0) {
       accountCount++;
       Bytes key = Bytes.utf8(account.key());
-      out.printRecord(
-          SpreadsheetText.cell(cycle),
-          SpreadsheetText.cell(bank),
-          SpreadsheetText.cell(Keys.accountOf(key)),
-          Keys.currencyOf(key),
-          account.closing() - account.change(),
-          account.closing(),
-          account.entries());
+      out.write(
+          SpreadsheetText.row(
+                  0,
+                  SpreadsheetText.cell(cycle),
+                  SpreadsheetText.cell(bank),
+                  SpreadsheetText.cell(Keys.accountOf(key)),
+                  Keys.currencyOf(key),
+                  account.closing() - account.change(),
+                  account.closing(),
+                  account.entries())
+              + LINE_END);
     }
   }
 
-  /** Clears what a run that was stopped has left. */
-  private void prepareFolder() throws IOException {
+  /** What another run has left, which may still be at work. Throws if the folder has more. */
+  private List<Path> leftovers() throws IOException {
     if (Files.isRegularFile(folder)) {
       throw new IllegalArgumentException(folder + " is a file; name a new or empty folder");
     }
-    List<Path> found = MoreFiles.listFiles(Files.createDirectories(folder));
+    List<Path> found =
+        MoreFiles.listFiles(Files.createDirectories(folder)).stream()
+            .filter(file -> !file.endsWith(LOCK))
+            .toList();
     String leftover =
         "(%s|%s)\\%s|[0-9]+\\%s".formatted(ENTRIES, BALANCES, DRAFT, AccountSums.SUFFIX);
     if (!found.stream().allMatch(file -> file.getFileName().toString().matches(leftover))) {
       throw new IllegalArgumentException(folder + " holds other files; name a new or empty folder");
     }
-    for (Path file : found) {
-      Files.delete(file);
-    }
+    return found;
   }
 
   /** Without the byte order mark, a spreadsheet would not read UTF-8. */
-  private CSVPrinter open(String name, String header) throws IOException {
+  private Writer open(String name, String header) throws IOException {
     Writer out = Files.newBufferedWriter(folder.resolve(name + DRAFT));
-    out.write('\uFEFF');
-    return CSVFormat.DEFAULT.builder().setHeader(header.split(",", -1)).get().print(out);
+    out.write('\uFEFF' + header + LINE_END);
+    return out;
   }
 }

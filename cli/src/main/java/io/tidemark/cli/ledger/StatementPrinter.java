@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.apache.commons.csv.CSVFormat;
 import org.jspecify.annotations.Nullable;
 
 /** Prints a statement line by line, as text, CSV or JSON, and counts an account's balance on. */
@@ -117,11 +116,15 @@ final class StatementPrinter {
   private void line(@Nullable Object... cells) {
     if (!headed) {
       headed = true;
-      line(HEADER.stream().map(name -> csv ? name : name.toUpperCase(Locale.ROOT)).toArray());
+      if (csv) {
+        out.println(String.join(",", HEADER));
+      } else {
+        line(HEADER.stream().map(name -> name.toUpperCase(Locale.ROOT)).toArray());
+      }
     }
     Object[] shown = Stream.of(cells).map(cell -> Objects.toString(cell, "")).toArray();
     if (csv) {
-      out.println(CSVFormat.DEFAULT.format(shown));
+      out.println(SpreadsheetText.row(2, shown));
     } else {
       out.println(
           "%-12s  %-24s  %-8s  %-20s  %-20s  %14s  %14s  %-8s  %-12s  %-36s  %-20s  %s"

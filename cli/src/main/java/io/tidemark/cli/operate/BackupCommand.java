@@ -1,8 +1,6 @@
 package io.tidemark.cli.operate;
 
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
@@ -10,6 +8,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.cli.user.ClientCommand;
 import io.tidemark.cli.user.Exit;
 import io.tidemark.cli.user.SignatureOptions;
+import io.tidemark.cli.user.WriterLock;
 import io.tidemark.client.Admin;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.server.provenance.BackupJudge;
@@ -22,7 +21,6 @@ import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -131,12 +129,8 @@ public final class BackupCommand extends ClientCommand {
     TxId version = at == null ? null : TxId.parse(at);
     Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent()).toRealPath();
     Path partial = folder.resolve(file.getFileName() + ".partial");
-    // A file of its own, as closing any stream of the partial one would release a lock on that.
     Path lockFile = folder.resolve(file.getFileName() + ".partial.lock");
-    try (FileChannel lock = FileChannel.open(lockFile, CREATE, WRITE)) {
-      if (lock.tryLock() == null) {
-        throw new IOException("another backup is writing to " + partial);
-      }
+    try (var _ = WriterLock.take(lockFile, "another backup is writing to " + partial)) {
       try {
         return save(version, folder, partial, judge);
       } finally {

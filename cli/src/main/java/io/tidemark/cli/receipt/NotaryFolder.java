@@ -6,13 +6,12 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.history.Epoch;
 import io.tidemark.api.history.HeadNote;
 import io.tidemark.api.receipt.NoteKey;
+import io.tidemark.cli.user.WriterLock;
 import io.tidemark.server.heads.NoteSigner;
 import io.tidemark.server.heads.SigningKeyFile;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,20 +21,14 @@ final class NotaryFolder implements AutoCloseable {
   private static final String KEY = "notary.key";
 
   private final Path folder;
-  private final FileChannel lock;
+  private final WriterLock lock;
 
   /** Two heads that do not continue each other, each with the signatures of its voters. */
   private record Evidence(String policy, @Nullable String signedLast, String shown) {}
 
   NotaryFolder(Path folder) throws IOException {
     this.folder = Files.createDirectories(folder);
-    lock =
-        FileChannel.open(
-            folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-    if (lock.tryLock() == null) {
-      lock.close();
-      throw new IOException("another notary is using " + folder);
-    }
+    lock = WriterLock.take(folder.resolve("lock"), "another notary is using " + folder);
   }
 
   /** Empty for a new notary. One that has a key must have its memory, or it could sign a fork. */

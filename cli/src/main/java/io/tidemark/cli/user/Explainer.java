@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -151,23 +152,31 @@ final class Explainer {
   private Verdict ofRequest(
       TidemarkClient client, String sender, List<Attempt> attempts, Map<String, NodeStatus> nodes) {
     Attempt last = attempts.isEmpty() ? null : attempts.getLast();
-    // The status comes first, so that a look-up finds whatever it calls Committed.
-    Verdict ofLast =
-        last == null || last.txid() == null ? null : statusOrUnknown(client, last.txid());
+    // The statuses come first, so that a look-up finds whatever they call Committed.
+    List<Verdict> runs =
+        Stream.concat(
+                nodes.values().stream()
+                    .flatMap(node -> node.getExplanation().getHeldList().stream().map(Wire::txId)),
+                attempts.stream().flatMap(attempt -> Stream.ofNullable(attempt.txid())))
+            .distinct()
+            .sorted(Comparator.reverseOrder())
+            .map(txid -> statusOrUnknown(client, txid))
+            .toList();
     Verdict found = lookUp(client, sender, id, nodes);
-    if (found.txid != null || last == null) {
+    if (found.txid != null) {
       return found;
     }
-    if (ofLast != null && ofLast.fate == Fate.PENDING) {
-      return ofLast;
+    Verdict open = firstOf(runs, Fate.PENDING).or(() -> firstOf(runs, Fate.UNKNOWN)).orElse(found);
+    if (open.fate != Fate.NOT_RUN) {
+      return open;
     }
-    if (found.fate == Fate.UNKNOWN) {
-      return found;
-    }
-    if (ofLast != null && ofLast.fate == Fate.INVALID) {
-      return ofLast;
-    }
-    return last.outcome() == Fate.REFUSED ? new Verdict(Fate.REFUSED, null, last.error()) : found;
+    return last != null && last.outcome() == Fate.REFUSED
+        ? new Verdict(Fate.REFUSED, null, last.error())
+        : firstOf(runs, Fate.INVALID).orElse(found);
+  }
+
+  private static Optional<Verdict> firstOf(List<Verdict> verdicts, Fate fate) {
+    return verdicts.stream().filter(each -> each.fate == fate).findFirst();
   }
 
   /** Throws if the ID was never issued, or is lost. */
@@ -205,8 +214,7 @@ final class Explainer {
             .map(NodeStatus::getNode);
     boolean isOwn = sender.equals(caller.name());
     if (!isOwn && able.isEmpty()) {
-      return new Verdict(
-          Fate.UNKNOWN, null, "no node of 0.5.0 or later answers, so only " + sender + " can ask");
+      return new Verdict(Fate.UNKNOWN, null, "no node answers, so only " + sender + " can ask");
     }
     try {
       return (isOwn

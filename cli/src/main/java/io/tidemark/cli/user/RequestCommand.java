@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "request",
     description =
-        "Show what became of your request, without running it. Exits with 3 if it has not run, and 4 if it was declined or cancelled.")
+        "Show what became of your request, without running it. Exits with 3 if it is not Committed yet, and 4 if it was declined or cancelled.")
 public final class RequestCommand extends ClientCommand {
   @Parameters(paramLabel = "REQUEST_ID", description = "As given to --request-id.")
   String id = "";
@@ -68,7 +68,7 @@ public final class RequestCommand extends ClientCommand {
   private static TidemarkException notYet(String identity) {
     return new TidemarkException(
         ErrorCode.NOT_FOUND,
-        ("that request of %s has not run; an attempt on its way still may, unless you pass --cancel."
+        ("that request of %s is not Committed; an attempt that is Pending or on its way may yet be. --cancel settles it."
                 + " No other identity's requests were searched: to find a bank's, ask as that bank")
             .formatted(identity));
   }

@@ -170,6 +170,9 @@ record WriteStory(
           List.of("Transaction", txid + (requestId == null && bank != null ? " of " + bank : "")));
     }
     lines.add(List.of("Outcome", outcome.words + because()));
+    if (outcome == Fate.REFUSED) {
+      lines.add(List.of("", "Another attempt may be on its way. Resend only with this request ID"));
+    }
     attempts.forEach(attempt -> attempt.addTo(lines));
     if (attempts.isEmpty() && outcome != Fate.PENDING) {
       lines.add(

@@ -2,12 +2,15 @@ package io.tidemark.cli.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.TxId;
+import io.tidemark.cli.user.Text;
 import io.tidemark.ledger.Entry;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringReader;
 import java.io.StringWriter;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.csv.CSVFormat;
@@ -53,7 +56,18 @@ class StatementPrinterTest {
             new Entry(
                 new TxId(1, 2), "a/1", 3, null, "EUR", "transfer", "b/1", 0, "a", null, message));
 
-    assertThat(text.toString()).contains("a;'=1+1;' @b;'\"\"+c;'-d; rent");
+    assertThat(text.toString()).contains("a\\x3b=1+1\\x3b @b\\x3b\"\"+c\\x3b-d; rent");
+  }
+
+  @Test
+  void everyShortTextCanBeHadBackFromItsCell() {
+    List<String> signs = List.of("", "'", ";", "-", "\\", "x", "0a", "\n", "\u200c", "é");
+    for (List<String> parts : Lists.cartesianProduct(Collections.nCopies(4, signs))) {
+      String text = String.join("", parts);
+      String cell = SpreadsheetText.cell(text);
+
+      assertThat(Text.key(cell.replaceFirst("^'", "")).asUtf8()).isEqualTo(text);
+    }
   }
 
   @Test
@@ -92,7 +106,7 @@ class StatementPrinterTest {
     assertThat(text.toString().lines())
         .last()
         .isEqualTo(
-            "'2.190,1970-01-01T00:00:00Z,transfer,%1$s,%1$s,3,,EUR,%1$s,%1$s,,%1$s"
+            "'2.190,1970-01-01T00:00:00Z,transfer,%1$s,%1$s,3,,EUR,%1$s,%1$s,\"\",\"%1$s\""
                 .formatted(cell));
   }
 }

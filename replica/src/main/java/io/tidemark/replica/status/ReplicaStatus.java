@@ -140,7 +140,9 @@ public record ReplicaStatus(
     return ofAnotherHistory != null ? ofAnotherHistory : rolledBack(awaited);
   }
 
-  /** Whether the log has both transactions, in this order. The later then descends from the other. */
+  /**
+   * Whether the log has both transactions, in this order. The later then descends from the other.
+   */
   public boolean leadsTo(TxId earlier, TxId later) {
     return earlier.seqno() <= later.seqno()
         && terms.termAt(earlier.seqno()) == earlier.term()

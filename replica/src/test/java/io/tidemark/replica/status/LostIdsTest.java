@@ -11,6 +11,7 @@ import io.tidemark.log.TermHistory;
 import io.tidemark.log.TermHistory.Gap;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a node says of IDs around a restore to 3.20, and a later recovery at 900.25. */
@@ -38,6 +39,15 @@ class LostIdsTest {
     for (String id : List.of("1.11", "1.500", "2.11", "2000.31", "2001.31")) {
       assertThat(replicaStatus.status(TxId.parse(id))).isEqualTo(TxStatus.INVALID);
     }
+  }
+
+  @Test
+  void onlyTheLogsOwnIdsLeadToItsLaterVersions() {
+    TxId newest = TxId.parse("2002.40");
+    assertThat(Stream.of("1.10", "3.20", "900.25", "1.11", "3.21", "900.26", "2002.41"))
+        .map(id -> replicaStatus.leadsTo(TxId.parse(id), newest))
+        .containsExactly(true, true, true, false, false, false, false);
+    assertThat(replicaStatus.leadsTo(TxId.parse("1.10"), TxId.parse("3.21"))).isFalse();
   }
 
   @Test

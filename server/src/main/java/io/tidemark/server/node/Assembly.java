@@ -48,6 +48,7 @@ import io.tidemark.server.placement.KnownAddresses;
 import io.tidemark.server.placement.NodeRegister;
 import io.tidemark.server.provenance.Attestor;
 import io.tidemark.server.transfer.Transfers;
+import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.engine.rocks.UnusableState;
@@ -169,7 +170,7 @@ final class Assembly implements AutoCloseable {
               .withWallClockDoubt(clock::doubt)
               .withUndatedIdsRefusedTo(undatedIds::refuses)
               .withOnlyRelease(() -> isOnlyRelease)
-              .withHistory((id, at) -> replica.replicaStatus().leadsTo(id, at.version()))
+              .withHistory(this::leadsTo)
               .withRecordIndexes(indexing.indexes());
       var preparer = new Preparer(catalog, options, applications.builtIn().code(), monitor);
       var signer =
@@ -368,6 +369,10 @@ final class Assembly implements AutoCloseable {
         LOG.warn("A part of the node did not stop cleanly", e);
       }
     }
+  }
+
+  private boolean leadsTo(TxId earlier, Snapshot version) {
+    return replica.replicaStatus().leadsTo(earlier, version.version());
   }
 
   private long logNeededAfter(Transfers transfers) {

@@ -111,7 +111,8 @@ public final class EmbeddedStore implements AutoCloseable {
     this.clock = options.wallClock();
     this.store = new Store(engine, WindowLimits.defaults());
     this.catalogs = new DeployedCatalogs(store, List.of(), code);
-    this.preparer = new Preparer(catalogs, options.withHistory((id, at) -> !Terms.isUndone(id, at)));
+    this.preparer =
+        new Preparer(catalogs, options.withHistory((id, at) -> !Terms.isUndone(id, at)));
     this.periods = new PeriodKeeper(options.requestRetention(), options.requestRetention());
     this.writer = new LocalWriter(store, store.head().term() + 1, writerLock, integrity);
   }

@@ -143,6 +143,15 @@ public record TransactionOptions(
   }
 
   public TransactionOptions withHistory(History known) {
-    return new TransactionOptions(requestRetention, timeLimit, wallClock, wallClockDoubt, nanoClock, recordIndexes, refusesUndatedIds, isOnlyRelease, known);
+    return new TransactionOptions(
+        requestRetention,
+        timeLimit,
+        wallClock,
+        wallClockDoubt,
+        nanoClock,
+        recordIndexes,
+        refusesUndatedIds,
+        isOnlyRelease,
+        known);
   }
 }

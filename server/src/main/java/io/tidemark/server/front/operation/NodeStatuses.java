@@ -30,6 +30,7 @@ import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.metrics.Waits;
 import io.tidemark.server.peer.Peers;
 import io.tidemark.server.provenance.Attestor;
+import io.tidemark.server.vitals.HeldRequests;
 import io.tidemark.server.vitals.PeersVitals;
 import io.tidemark.server.vitals.SupportFacts;
 import io.tidemark.server.vitals.VitalSigns;
@@ -40,6 +41,7 @@ import io.tidemark.store.engine.EngineStats;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ApplicationStatus;
 import io.tidemark.wire.v1.Counters;
+import io.tidemark.wire.v1.ExplainRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.NodeStop;
 import io.tidemark.wire.v1.Replica;
@@ -189,7 +191,11 @@ public final class NodeStatuses {
               caller.role() == Role.MEMBER ? List.of() : sources.procedureMeters().counts());
     }
     if (request.hasExplain()) {
-      shown.setExplanation(vitalSigns.explain(caller, request.getExplain()));
+      ExplainRequest question = request.getExplain();
+      shown.setExplanation(
+          vitalSigns.explain(caller, question).toBuilder()
+              .addAllHeld(
+                  HeldRequests.find(sources.store(), sources.preparer(), caller, question)));
     }
     if (request.getSupport()) {
       if (!caller.readsEverything()) {

@@ -241,8 +241,8 @@ public final class Preparer {
       age.requireRemembered(caller, requestId, wallMillis(), snapshot);
       throw new TidemarkException(
           ErrorCode.NOT_FOUND,
-          ("request %s of the %s %s has not run. An attempt that is on its way still may, unless"
-                  + " you cancel it. No other identity's requests were searched")
+          ("request %s of the %s %s is not Committed. An attempt that is Pending or on its way may yet be, unless"
+                  + " you cancel it first. No other identity's requests were searched")
               .formatted(requestId, caller.role().name().toLowerCase(Locale.ROOT), caller.name()));
     }
     return switch (earlier.outcome(ErrorCode.TOO_OLD)) {

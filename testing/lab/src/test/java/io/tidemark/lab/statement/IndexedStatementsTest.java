@@ -151,7 +151,7 @@ class IndexedStatementsTest {
     Statements.Query rest = quiet.at(ledger.page(quiet, passed, true).next());
 
     assertThatThrownBy(() -> ledger.page(rest, backup, true))
-        .hasMessageContaining("the cursor follows " + passed);
+        .hasMessageContaining(passed + " is not here yet");
   }
 
   @Test

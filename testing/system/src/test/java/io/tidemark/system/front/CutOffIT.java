@@ -12,6 +12,11 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.View;
+import io.tidemark.client.Write;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.Open;
+import io.tidemark.ledger.Statements;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.system.front.Https.Answer;
 import io.tidemark.system.operate.Shell;
@@ -160,6 +165,27 @@ class CutOffIT {
       assertThatThrownBy(() -> snapshot.scanInStretches("l.pa", KeyRange.ALL, TxId.parse(invalid)))
           .hasMessageContaining(invalid);
     }
+  }
+
+  @Test
+  void aCursorOnCommittedEntriesGoesOnUnderTheNextLeader(Rig rig) throws Exception {
+    String old = rig.leader();
+    var account = new Open.NewAccount("paged/1", "EUR", 5, null);
+    var first = new Statements.Query(null, "paged", null, null, null, null, null);
+    TidemarkClient client = rig.client(old);
+    client.write(Write.call(Ledger.OPEN, new Open(List.of(account))));
+    Statements.Page page =
+        client.query(Ledger.STATEMENT, first, View.LINEARIZABLE).result(Statements.Page.class);
+
+    rig.cluster.network().partition(List.of(old));
+    String next = rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
+
+    assertThat(
+            rig.client(next)
+                .query(Ledger.STATEMENT, first.at(page.next()), View.LINEARIZABLE)
+                .result(Statements.Page.class))
+        .returns(List.of(), Statements.Page::entries)
+        .returns(page.closing(), Statements.Page::closing);
   }
 
   @Test

@@ -48,7 +48,7 @@ class RequestsIT {
     }
     assertThat(stranger.get("/v1/request/" + id).code()).isEqualTo(404);
     assertThat(stranger.get("/v1/request/" + id).text("message"))
-        .contains("of the member stranger has not run");
+        .contains("of the member stranger is not Committed");
   }
 
   @Test

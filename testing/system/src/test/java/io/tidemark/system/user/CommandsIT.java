@@ -67,7 +67,7 @@ class CommandsIT {
         .isEqualToIgnoringNewLines("two\\x0a");
     assertThat(run("get", "notes", "k", "--at", first).out()).isEqualToIgnoringNewLines("one");
     assertThat(run("request", "never-sent").exit()).isEqualTo(3);
-    assertThat(run("request", "never-sent").err()).contains("request of admin has not run");
+    assertThat(run("request", "never-sent").err()).contains("request of admin is not Committed");
     assertThat(
             run("request", "never-sent", "--cancel", "--first-attempt", "2999-01-01T00:00:00Z")
                 .err())

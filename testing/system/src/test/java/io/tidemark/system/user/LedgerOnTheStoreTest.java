@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
@@ -104,6 +105,15 @@ class LedgerOnTheStoreTest {
     assertThatThrownBy(() -> answer(Ledger.OPEN, inCurrencies("east", 100)))
         .hasMessageContaining("over the limit of 100");
     assertThat(answer(Ledger.OPEN, inCurrencies("east", 99))).contains("\"opened\":99");
+  }
+
+  @Test
+  void moreFundedPositionsThanATransactionMayReadLeaveTheBanksListed() {
+    for (int bank = 0; bank < 510; bank++) {
+      var _ = store.call(EmbeddedStore.OWNER, Ledger.OPEN, inCurrencies("b" + bank, 100));
+    }
+    Bytes banks = Bytes.utf8(answer(Ledger.BANKS, new Queries.All()));
+    assertThat(Json.read(banks, Queries.BankList.class).banks()).hasSize(512);
   }
 
   @Test

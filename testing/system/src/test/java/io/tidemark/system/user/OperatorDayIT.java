@@ -12,6 +12,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.Shortfall;
 import io.tidemark.api.TxId;
 import io.tidemark.cli.Main;
+import io.tidemark.cli.user.WriterLock;
 import io.tidemark.client.ClientBuilder;
 import io.tidemark.client.Outcome;
 import io.tidemark.client.TidemarkClient;
@@ -298,7 +299,9 @@ class OperatorDayIT {
             header -> assertThat(header).startsWith("txid,time,kind,"),
             opening -> assertThat(opening).contains(",opening,,,,99,EUR"),
             entry ->
-                assertThat(entry).contains(",teller/1,client/1,-9,90,EUR,").endsWith("'=cmd(),"),
+                assertThat(entry)
+                    .contains(",teller/1,client/1,-9,90,EUR,")
+                    .endsWith("\"'=cmd()\",\"\""),
             closing -> assertThat(closing).contains(",closing,,,,90,EUR"));
     assertThat(printed("ledger", "statement", "client", "--cycle=two", "--json"))
         .hasSize(2)
@@ -341,10 +344,19 @@ class OperatorDayIT {
         .asString()
         .containsPattern(
             "^day,giver,'(\\d+)\\.(\\d+),\\1,\\2,[-\\d]{10} [:.\\d]{12},transfer,giver/1,taker/1,-9,EUR,")
-        .endsWith(",'007,\"'=a,\"\"b\"\"\\x0a\"");
+        .endsWith(",\"'007\",\"'=a,\"\"b\"\"\\x0a\"");
     assertThat(Files.readAllLines(folder.resolve("all/balances.csv")))
         .contains("day,giver,giver/1,EUR,100,91,1", "day,taker,taker/1,EUR,100,109,1");
     String dir = "--dir=" + cluster.folder().root();
+    Path busy = Files.createDirectory(folder.resolve("busy"));
+    Path draft = Files.writeString(busy.resolve("entries.csv.part"), "another run's");
+    try (var _ = WriterLock.take(busy.resolve("lock.part"), "held")) {
+      assertThat(new Shell(folder).run("tidemark export --cycle=day busy " + dir).output())
+          .contains("another export is writing");
+      assertThat(draft).hasContent("another run's");
+    }
+    printed("export", "--cycle=day", busy.toString());
+    assertThat(busy.toFile().list()).containsExactlyInAnyOrder("entries.csv", "balances.csv");
     for (String refused :
         List.of(
             "--cycle=day --as=giver --bank=taker %s/refused",

@@ -218,10 +218,12 @@ class SlownessIT {
 
   @Test
   void explainNamesThoseForWhomAPendingWriteWaits() throws IOException {
+    assertThatThrownBy(() -> alder.write(pay("birch", 1).withRequestId("resent")))
+        .isInstanceOf(TidemarkException.class);
     for (String follower : followers) {
       disk(follower).slow(PATIENCE); // Until it is mended, so the write stays Pending.
     }
-    TxHandle write = alder.submit(pay("alder", 1));
+    TxHandle write = alder.submit(pay("alder", 1).withRequestId("resent"));
 
     Await.until(
         "a Pending write's story",
@@ -230,6 +232,14 @@ class SlownessIT {
           Printed story = run("explain", write.id().toString());
           return story.exit == 5
               && story.text.contains(String.join(", ", new TreeSet<>(followers)));
+        });
+    Await.until(
+        "the same by its request ID, whatever became of an earlier attempt",
+        PROMPTLY,
+        () -> {
+          JsonNode story = run("explain", "--json", "--bank=alder", "resent").json();
+          assertThat(story.get("outcome").asText()).isIn("pending", "unknown");
+          return story.get("outcome").asText().equals("pending");
         });
     mend();
     cluster.nodes().awaitHealthy(cluster.file().names());
