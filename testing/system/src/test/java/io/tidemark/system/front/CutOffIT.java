@@ -1,5 +1,6 @@
 package io.tidemark.system.front;
 
+import static io.tidemark.client.View.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -12,7 +13,6 @@ import io.tidemark.api.KeyRange;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.View;
 import io.tidemark.client.Write;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.Open;
@@ -175,14 +175,14 @@ class CutOffIT {
     TidemarkClient client = rig.client(old);
     client.write(Write.call(Ledger.OPEN, new Open(List.of(account))));
     Statements.Page page =
-        client.query(Ledger.STATEMENT, first, View.LINEARIZABLE).result(Statements.Page.class);
+        client.query(Ledger.STATEMENT, first, LINEARIZABLE).result(Statements.Page.class);
 
     rig.cluster.network().partition(List.of(old));
     String next = rig.cluster.nodes().awaitLeader(rig.cluster.network().others(List.of(old)));
 
     assertThat(
             rig.client(next)
-                .query(Ledger.STATEMENT, first.at(page.next()), View.LINEARIZABLE)
+                .query(Ledger.STATEMENT, first.at(page.next()), LINEARIZABLE)
                 .result(Statements.Page.class))
         .returns(List.of(), Statements.Page::entries)
         .returns(page.closing(), Statements.Page::closing);
