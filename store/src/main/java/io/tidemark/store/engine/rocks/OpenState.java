@@ -38,6 +38,7 @@ import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.requests.RememberedFilter;
 import io.tidemark.store.engine.rocks.undated.UndatedFilter;
 import io.tidemark.store.engine.rocks.undo.Retention;
+import io.tidemark.store.engine.rocks.undo.StaleBlocks;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import io.tidemark.store.engine.rocks.undo.UndoSpill;
 import io.tidemark.store.engine.rocks.upkeep.DeadBytes;
@@ -91,7 +92,6 @@ final class OpenState implements AutoCloseable {
   private final long pieceBytes;
   private final long historyBytes;
   private final boolean lacksForgottenPayments;
-  private boolean spillFailed;
 
   /** The batches after the position that are in the buffer already. */
   private Drain.@Nullable OpenPiece prepared;
@@ -118,7 +118,7 @@ final class OpenState implements AutoCloseable {
     isNewestFormat = head.isNewestFormat() ? () -> true : mayUseNewestFormat;
     values = new ValueFiles(database);
     historyBytes = options.historyBytes();
-    UndoRun.dropBlocksAfter(head.position(), database);
+    StaleBlocks.recover(database, head.position());
     pieceBytes = Math.min(bufferBytes / 8, MOST_PIECE_BYTES);
     appended = new FamilyFilter(Family.APPEND, Tuning.appendFilterBytes(options.memoryBytes()));
     undated = new UndatedFilter(database, Tuning.undatedFilterBytes(options.memoryBytes()), clock);
@@ -489,10 +489,6 @@ final class OpenState implements AutoCloseable {
 
   /** Shows a piece, and returns how many batches it has. */
   private int applyPiece(Drain.OpenPiece written) {
-    if (spillFailed) {
-      UndoRun.dropBlocksAfter(position(), database);
-      spillFailed = false;
-    }
     upkeep.noteWritten(Drain.bytesOf(written.batches()));
     Drain.Piece piece = written.end();
     ReadState before = states.retain();
@@ -522,10 +518,6 @@ final class OpenState implements AutoCloseable {
         retention.giveUpBefore(last);
       }
       publish(layer, run);
-    } catch (EngineException e) {
-      // The next try may end elsewhere, and a run that ends here later must not meet these blocks.
-      spillFailed = true;
-      throw e;
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.db;
 
 import io.tidemark.store.data.ByteWriter;
+import com.google.common.annotations.VisibleForTesting;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.Refusals;
@@ -77,6 +78,7 @@ public final class Database implements AutoCloseable {
   private final RecordReader live;
   private final CheckedFiles checked;
   private final AtomicReference<@Nullable EngineException> damage = new AtomicReference<>();
+  private volatile Runnable beforeCall = () -> {};
   private volatile boolean compacts = true;
   private boolean closed;
 
@@ -129,6 +131,7 @@ public final class Database implements AutoCloseable {
       if (closed) {
         throw Refusals.closed();
       }
+      beforeCall.run();
       return call.on(rocks);
     } catch (RocksDBException e) {
       EngineException failure = EngineFailures.of(e, folder);
@@ -143,6 +146,12 @@ public final class Database implements AutoCloseable {
     } finally {
       gate.unlockRead(stamp);
     }
+  }
+
+  /** Lets a test fail any step that needs RocksDB, by throwing. */
+  @VisibleForTesting
+  public void beforeEachCall(Runnable action) {
+    beforeCall = action;
   }
 
   /** Damage in a file that a start would do without is no damage to the state. */
@@ -242,6 +251,14 @@ public final class Database implements AutoCloseable {
   /** Deletes a range, durably with the next flush. */
   public void deleteRange(Column column, byte[] from, byte[] to) {
     run(db -> db.deleteRange(handle(column), unlogged, from, to));
+  }
+
+  /**
+   * Deletes the tables that lie wholly in a range, durably and even from under snapshots. It passes
+   * over those of level 0, and those that are being merged.
+   */
+  public void deleteFiles(Column column, byte[] from, byte[] to) {
+    run(db -> db.deleteFilesInRanges(handle(column), List.of(from, to), false));
   }
 
   /** Throws whatever has made RocksDB stop taking writes. */

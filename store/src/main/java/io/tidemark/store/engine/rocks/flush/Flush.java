@@ -167,24 +167,25 @@ final class Flush {
         StagedFiles.write(
             database,
             number,
-            newFile ->
-                inParallel(
-                    column ->
-                        stage(
-                            column,
-                            segment.prefix(),
-                            newFile,
-                            writes,
-                            values,
-                            column == Column.LARGE
-                                ? row -> observeLarge(row, values, undo, caches)
-                                : observerOf(column, undo, caches, segment)),
-                    helper));
+            newFile -> {
+              inParallel(
+                  column ->
+                      stage(
+                          column,
+                          segment.prefix(),
+                          newFile,
+                          writes,
+                          values,
+                          column == Column.LARGE
+                              ? row -> observeLarge(row, values, undo, caches)
+                              : observerOf(column, undo, caches, segment)),
+                  helper);
+              valueList = values.finish(writes);
+              merged = undo.finish(values.historyBytes(), writes);
+            });
     if (caches != null) {
       caches.finish();
     }
-    valueList = values.finish(writes);
-    merged = undo.finish(values.historyBytes(), writes);
     grownSegment = segment.finish(writes);
     buffer.copyMeta(writes);
     staged.put(writes);

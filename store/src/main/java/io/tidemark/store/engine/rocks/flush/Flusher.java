@@ -202,6 +202,7 @@ public final class Flusher implements AutoCloseable {
           var next = new AtomicReference<ValueList>();
           database.write(
               writes -> next.set(move.gather(position.seqno(), forgottenThrough(), writes)));
+          move.keep();
           values.adopt(Objects.requireNonNull(next.get()));
           database.flush();
           reached = ReachFile.settle(database, position);
@@ -217,8 +218,7 @@ public final class Flusher implements AutoCloseable {
   public void dropExpiredFiles() {
     long seqno = durable.oldest().seqno();
     if (seqno > 0) {
-      List<byte[]> range = List.of(Longs.toByteArray(0), Longs.toByteArray(seqno + 1));
-      database.run(db -> db.deleteFilesInRanges(database.handle(Column.UNDO), range, false));
+      database.deleteFiles(Column.UNDO, Longs.toByteArray(0), Longs.toByteArray(seqno + 1));
     }
   }
 

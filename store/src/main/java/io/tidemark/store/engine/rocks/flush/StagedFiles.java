@@ -52,7 +52,10 @@ public record StagedFiles(long number, List<Column> columns) {
     return last.number;
   }
 
-  /** Has a writer write and sync its files. It asks the function for the path of each column's. */
+  /**
+   * Has a writer write and sync its files, and deletes them if it fails. It asks the function for
+   * the path of each column's.
+   */
   static StagedFiles write(
       Database database, long number, Consumer<Function<Column, Path>> writer) {
     List<Column> columns = new ArrayList<>();

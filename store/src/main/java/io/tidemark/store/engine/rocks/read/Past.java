@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one earlier version, by correcting a read state with the undo runs after that version. A
  * row that is no newer than the version is right as it is. Any other row, and any row deleted
- * since, has its value in exactly one undo record, or did not exist yet.
+ * since, has its value in an undo record, or did not exist yet. Only a run with stale blocks has
+ * such a record twice.
  */
 final class Past {
   private final ReadState state;
@@ -66,12 +67,14 @@ final class Past {
       for (int band = UndoRun.BANDS - 1;
           band >= lowest && (earliest <= seqno || earliest == Long.MAX_VALUE);
           band--) {
-        for (UndoBlock block = blockOf(run, band, key, seqno); block.nextOf(key); ) {
-          Versioned value = block.valueAt(seqno);
-          if (value != null) {
-            return state.whole(key, value);
+        for (UndoBlock block : blocksOf(run, band, key, seqno)) {
+          while (block.nextOf(key)) {
+            Versioned value = block.valueAt(seqno);
+            if (value != null && !isDangling(run, value)) {
+              return state.whole(key, value);
+            }
+            earliest = Math.min(earliest, block.firstSeqno());
           }
-          earliest = Math.min(earliest, block.firstSeqno());
         }
       }
       if (back && prunes) {
@@ -151,9 +154,12 @@ final class Past {
     long upTo = seqno;
     while (!found.isCompleteFrom(upTo)) {
       long earliest = Long.MAX_VALUE;
-      for (UndoBlock block = blockOf(run, band, key, upTo); block.nextOf(key); ) {
-        block.forEachRevision(value -> state.whole(key, value), found::add);
-        earliest = Math.min(earliest, block.firstSeqno());
+      for (UndoBlock block : blocksOf(run, band, key, upTo)) {
+        while (block.nextOf(key)) {
+          block.forEachRevision(
+              value -> isDangling(run, value) ? null : state.whole(key, value), found::add);
+          earliest = Math.min(earliest, block.firstSeqno());
+        }
       }
       if (earliest > upTo) {
         return;
@@ -162,9 +168,9 @@ final class Past {
     }
   }
 
-  /** The one block of a band that can hold a key's state at a sequence number. */
-  private UndoBlock blockOf(UndoRun run, int band, byte[] key, long atSeqno) {
-    UndoBlock block = new UndoBlock();
+  /** The blocks of a band that can hold a key's state at a sequence number. It is usually one. */
+  private List<UndoBlock> blocksOf(UndoRun run, int band, byte[] key, long atSeqno) {
+    List<UndoBlock> blocks = new ArrayList<>(1);
     if (run.changes(UndoRun.spaceBit(key), band)) {
       run.scan(
           state,
@@ -173,11 +179,17 @@ final class Past {
           atSeqno,
           (_, bytes) -> {
             state.work().undoBytes.add(bytes.length);
-            block.open(bytes);
+            blocks.add(new UndoBlock().open(bytes));
             return false;
           });
     }
-    return block;
+    return blocks;
+  }
+
+  /** Whether a stale block points into a file that is gone. Another block then has the value. */
+  private boolean isDangling(UndoRun run, Versioned found) {
+    ValuePlace place = run.hasStaleBlocks() ? ValuePlace.of(found) : null;
+    return place != null && !state.holdsFileOf(place);
   }
 
   private int lowestBand(UndoRun run) {
@@ -243,7 +255,7 @@ final class Past {
         start,
         seqno,
         (_, bytes) -> {
-          collect(block, bytes, slice);
+          collect(run, block, bytes, slice);
           return !reverse && block.compareKey(slice.covers().to()) < 0;
         });
     if (reverse) {
@@ -253,21 +265,21 @@ final class Past {
           start,
           seqno,
           (_, bytes) -> {
-            collect(block, bytes, slice);
+            collect(run, block, bytes, slice);
             return block.compareKey(slice.covers().from()) >= 0;
           });
     }
   }
 
   /** Adds a block's values to a slice, and leaves the walker on the block's last key. */
-  private void collect(UndoBlock block, byte[] bytes, ScanSlice slice) {
+  private void collect(UndoRun run, UndoBlock block, byte[] bytes, ScanSlice slice) {
     state.work().undoBytes.add(bytes.length);
     for (block.open(bytes); block.next(); ) {
       if (block.firstSeqno() <= seqno
           && block.compareKey(slice.covers().from()) >= 0
           && block.compareKey(slice.covers().to()) < 0) {
         Versioned value = block.valueAt(seqno);
-        if (value != null) {
+        if (value != null && !isDangling(run, value)) {
           add(block.keyArray(), block.keyLength(), value, slice);
         }
       }

@@ -27,6 +27,7 @@ import io.tidemark.store.engine.rocks.recordfile.RecordFiles;
 import io.tidemark.store.engine.rocks.requests.Frontiers;
 import io.tidemark.store.engine.rocks.undo.UndoRun;
 import io.tidemark.store.engine.rocks.values.ValueFiles;
+import io.tidemark.store.engine.rocks.values.ValueList;
 import io.tidemark.store.engine.rocks.values.ValuePlace;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -46,7 +47,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadState implements RecordSource {
   /** A snapshot, which the read states between two flushes share. */
-  record Stored(RecordReader reading, RecordSegments segments, long seqno, RefCount references) {
+  record Stored(
+      RecordReader reading,
+      RecordSegments segments,
+      ValueList valueList,
+      long seqno,
+      RefCount references) {
     static Stored of(Database database, ValueFiles values, RecordSegments segments, long seqno) {
       RecordReader snapshot = database.snapshot();
       Runnable releaseValues = values.hold();
@@ -55,7 +61,7 @@ public final class ReadState implements RecordSource {
             database.release(snapshot);
             releaseValues.run();
           };
-      return new Stored(snapshot, segments, seqno, new RefCount(release));
+      return new Stored(snapshot, segments, values.list(), seqno, new RefCount(release));
     }
   }
 
@@ -88,6 +94,7 @@ public final class ReadState implements RecordSource {
   private final Frontiers frontiers;
   private final RecordReader snapshot;
   private final RecordSegments segments;
+  private final ValueList valueList;
   private final long storedSeqno;
   private final Layers layers;
   private final TxId position;
@@ -103,6 +110,7 @@ public final class ReadState implements RecordSource {
     this.gaps = new AtomicReference<>(gaps);
     this.snapshot = stored.reading;
     this.segments = stored.segments;
+    this.valueList = stored.valueList;
     this.storedSeqno = stored.seqno;
     this.layers = layers;
     this.position = position;
@@ -166,6 +174,10 @@ public final class ReadState implements RecordSource {
     return takes(Shortcut.LARGE_VALUE_CACHE)
         ? shared.large.placeOf(key, KeyHash.of(key), position.seqno())
         : null;
+  }
+
+  boolean holdsFileOf(ValuePlace place) {
+    return valueList.files().containsKey(place.file());
   }
 
   /** Makes a value of what an undo record has, which may be a stand-in. */

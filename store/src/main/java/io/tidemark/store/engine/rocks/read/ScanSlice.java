@@ -126,11 +126,19 @@ final class ScanSlice {
         range.between(range.start(), end));
   }
 
+  /** Puts the rows in the scan's order. A row that was added twice is kept once. */
   void sort() {
     byte[] all = data.array();
     Comparator<Place> ascending =
         (a, b) -> Arrays.compareUnsigned(all, a.key, a.value, all, b.key, b.value);
     rows.sort(covered.reverse() ? ascending.reversed() : ascending);
+    int kept = 0;
+    for (int row = 0; row < rows.size(); row++) {
+      if (kept == 0 || ascending.compare(rows.get(kept - 1), rows.get(row)) != 0) {
+        rows.set(kept++, rows.get(row));
+      }
+    }
+    rows.subList(kept, rows.size()).clear();
   }
 
   private void endBefore(byte[] key) {

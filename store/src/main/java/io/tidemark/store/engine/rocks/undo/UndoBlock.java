@@ -7,7 +7,7 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Revision;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,9 +111,10 @@ public final class UndoBlock {
   /**
    * Gives the puts and deletes that this record holds, oldest first.
    *
-   * @param whole makes a value of whatever may stand in for it
+   * @param whole makes a value of whatever may stand in for it, or null to leave it out
    */
-  public void forEachRevision(UnaryOperator<Versioned> whole, Consumer<Revision> action) {
+  public void forEachRevision(
+      Function<Versioned, @Nullable Versioned> whole, Consumer<Revision> action) {
     states.reset(in.array(), statesOffset, statesLength);
     long seqno = firstSeqno;
     while (states.remaining() > 0) {
@@ -124,7 +125,9 @@ public final class UndoBlock {
         action.accept(new Revision(new TxId(term, seqno), null));
       } else if (code != STORED_LATER) {
         Versioned value = whole.apply(new Versioned(term, seqno, states.getBytes(code - VALUE)));
-        action.accept(new Revision(value.version(), value.bytes()));
+        if (value != null) {
+          action.accept(new Revision(value.version(), value.bytes()));
+        }
       }
     }
   }

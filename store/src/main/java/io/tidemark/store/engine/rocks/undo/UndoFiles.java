@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.undo;
 
 import io.tidemark.store.data.ByteWriter;
+import com.google.common.primitives.Longs;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -15,16 +16,18 @@ import java.util.TreeMap;
 
 /**
  * Writes one run's blocks as table files, one for each band, and has RocksDB ingest them. The
- * blocks count only once a flush has listed the run, and a start removes any others.
+ * blocks count only once a flush has listed the run. An earlier try may have cut the same run into
+ * other blocks, so those are dropped first.
  */
 final class UndoFiles implements AutoCloseable {
   /** The files are handed over, and new ones begun, once they have this much together. */
-  private static final long MOST_BYTES = 128 << 20;
+  static final long MOST_BYTES = 128 << 20;
 
   private final Database database;
   private final String name;
   private final Map<Integer, TableWriter> bands = new TreeMap<>();
   private long bytes;
+  private boolean hasBegun;
 
   /** Until they are ingested, the files have this name and their band's number. */
   UndoFiles(Database database, String name) {
@@ -34,6 +37,11 @@ final class UndoFiles implements AutoCloseable {
 
   /** Takes each band's blocks in the order of their keys. */
   void add(byte[] key, ByteWriter block) {
+    if (!hasBegun) {
+      long lastSeqno = Longs.fromByteArray(key);
+      StaleBlocks.drop(database, lastSeqno, lastSeqno + 1);
+      hasBegun = true;
+    }
     int band = UndoRun.bandOfBlock(key);
     try {
       TableWriter file = bands.get(band);

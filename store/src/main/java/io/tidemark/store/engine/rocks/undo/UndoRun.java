@@ -9,14 +9,14 @@ import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
-import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.db.RecordReader;
 import io.tidemark.store.engine.rocks.db.RecordSource;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,6 +32,8 @@ import java.util.stream.Stream;
  * @param bandSpaces for each band, a bit for each space with records there
  * @param deletedSpaces likewise, for the spaces in which a key was deleted
  * @param splitsKeys whether one key's records may lie in several blocks; false if 0.1.0 wrote it
+ * @param overlap the most blocks that end within another one of their band. It is zero unless the
+ *     run has {@link StaleBlocks}, and empty if 0.5.0 or earlier wrote it and nobody has looked
  */
 public record UndoRun(
     TxId last,
@@ -40,7 +42,10 @@ public record UndoRun(
     long bytes,
     List<Long> bandSpaces,
     long deletedSpaces,
-    boolean splitsKeys) {
+    boolean splitsKeys,
+    OptionalInt overlap) {
+  static final OptionalInt NO_OVERLAP = OptionalInt.of(0);
+
   public static final int BANDS = 4;
 
   /** The bit for a key's space. It is stored, so it cannot use the seeded hash. */
@@ -63,7 +68,7 @@ public record UndoRun(
       changed |= bit;
       deleted |= table.hasDeletes() ? bit : 0;
     }
-    return new UndoRun(last, 0, millis, bytes, List.of(changed), deleted, true);
+    return new UndoRun(last, 0, millis, bytes, List.of(changed), deleted, true, NO_OVERLAP);
   }
 
   public static List<UndoRun> readAll(RecordReader reading) {
@@ -111,7 +116,17 @@ public record UndoRun(
   /** The same run, charged for values that it keeps elsewhere. */
   UndoRun keeping(long moreBytes) {
     return new UndoRun(
-        last, span, millis, bytes + moreBytes, bandSpaces, deletedSpaces, splitsKeys);
+        last, span, millis, bytes + moreBytes, bandSpaces, deletedSpaces, splitsKeys, overlap);
+  }
+
+  UndoRun withOverlap(int blocks) {
+    return new UndoRun(
+        last, span, millis, bytes, bandSpaces, deletedSpaces, splitsKeys, OptionalInt.of(blocks));
+  }
+
+  /** Whether some of its records are there twice, and may point into files that are gone. */
+  public boolean hasStaleBlocks() {
+    return overlap.orElse(0) > 0;
   }
 
   /** Whether it has yet to be flushed. Its records are then the rows of a write buffer. */
@@ -132,11 +147,22 @@ public record UndoRun(
     return band < bandSpaces.size() && (bandSpaces.get(band) & spaces) != 0;
   }
 
-  /** Visits a band's blocks, from the one that would hold a key's state at a sequence number. */
+  /**
+   * Visits a band's blocks, from the one that would hold a key's state at a sequence number. Once
+   * the visitor has had enough, it is still shown those that may begin before that block's end.
+   */
   public void scan(
       RecordSource source, int band, byte[] key, long seqno, RecordSource.Visitor visitor) {
     byte[] end = blockKey(last.seqno(), band + 1, new byte[0]);
-    source.scan(Column.UNDO, placeOf(band, key, seqno), end, false, visitor);
+    var declined = new AtomicInteger();
+    source.scan(
+        Column.UNDO,
+        placeOf(band, key, seqno),
+        end,
+        false,
+        (place, block) ->
+            (visitor.visit(place, block) && declined.get() == 0)
+                || declined.incrementAndGet() <= overlap.orElse(0));
   }
 
   /** Visits a band's blocks backwards, from the one before that at which {@link #scan} starts. */
@@ -154,18 +180,9 @@ public record UndoRun(
     ByteWriter out = new ByteWriter(96).putNumber(last.term()).putNumber(last.seqno());
     out.putNumber(span).putNumber(millis).putNumber(bytes).putNumber(bandSpaces.size());
     bandSpaces.forEach(out::putNumber);
-    writes.put(Column.META, metaKey(), out.putNumber(deletedSpaces).putNumber(splitsKeys ? 1 : 0));
-  }
-
-  /** Removes blocks beyond the last flush, which a run that was spilled before a crash has left. */
-  public static void dropBlocksAfter(TxId position, Database database) {
-    byte[] from = Longs.toByteArray(position.seqno() + 1);
-    byte[] to = Longs.toByteArray(Long.MAX_VALUE);
-    AtomicBoolean found = new AtomicBoolean();
-    database.live().scan(Column.UNDO, from, to, false, (_, _) -> found.getAndSet(true));
-    if (found.get()) {
-      database.deleteRange(Column.UNDO, from, to);
-    }
+    out.putNumber(deletedSpaces).putNumber(splitsKeys ? 1 : 0);
+    overlap.ifPresent(out::putNumber);
+    writes.put(Column.META, metaKey(), out);
   }
 
   /** Takes the run off the list. Its blocks are removed apart from that. */
@@ -185,6 +202,7 @@ public record UndoRun(
         in.getNumber(),
         Stream.generate(in::getNumber).limit(in.getInt(BANDS)).toList(),
         in.getNumber(),
-        in.remaining() > 0 && in.getNumber() == 1);
+        in.remaining() > 0 && in.getNumber() == 1,
+        in.remaining() > 0 ? OptionalInt.of(in.getInt(Integer.MAX_VALUE)) : OptionalInt.empty());
   }
 }

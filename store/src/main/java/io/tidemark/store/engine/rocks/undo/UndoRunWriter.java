@@ -76,7 +76,7 @@ final class UndoRunWriter {
     Stream.of(bands).forEach(band -> band.endBlock(Long.MAX_VALUE));
     long bytes = Stream.of(bands).mapToLong(band -> band.bytes).sum();
     List<Long> spaces = Stream.of(bands).map(band -> band.changedSpaces).toList();
-    return new UndoRun(last, span, millis, bytes, spaces, deletedSpaces, true);
+    return new UndoRun(last, span, millis, bytes, spaces, deletedSpaces, true, UndoRun.NO_OVERLAP);
   }
 
   private void beginRecord(long seqno) {

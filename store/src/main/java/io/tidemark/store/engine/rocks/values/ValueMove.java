@@ -99,8 +99,12 @@ public final class ValueMove implements AutoCloseable {
       }
     }
     long movedAt = copies.isEmpty() ? before.movedAt() : positionSeqno;
-    writer.keep();
     return before.with(before.beganAfter(), movedAt, changed.values(), dropped, writes);
+  }
+
+  /** Says that the gathered write has been made. Until then, closing deletes the copies. */
+  public void keep() {
+    writer.keep();
   }
 
   @Override
