@@ -1,7 +1,7 @@
 # What the work after the commit costs now
 
 **Decided:** the indexer is lent its arrays, and a jar's indexer gets many rows at a time. A finished file's rows are sorted by counting. The write buffer and the stored form of history stay as they are.
-**Still holds:** yes. The aim was 5 µs with compaction, from about 8 and 1 to 5. **It was missed:** the rest fell by a tenth, and [compaction](own-merges.md) by three fifths.
+**Still holds:** yes. The aim was 5 µs with compaction, from about 8 and 1 to 5. **It was missed:** the rest fell by a tenth, and [compaction](own-merges.md) by three fifths, which 0.6.0 gave up again.
 **Superseded by:** nothing.
 
 ## The method

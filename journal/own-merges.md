@@ -1,8 +1,8 @@
 # Compactions of short rows, made in Java
 
 **Decided:** a node makes RocksDB's automatic compactions of `SMALL` rows, undated request IDs and remembered keys itself, through RocksDB's *compaction service*. RocksDB still chooses the files and installs the new ones. No format changed.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** no. Release 0.6.0 deleted the merges, and commit e416c52b still has them.
+**Superseded by:** [RocksDB makes every compaction](#why-they-were-deleted).
 
 ## The problem
 
@@ -56,3 +56,18 @@ Of a row's 0.19 µs in a profile, the tournament takes 0.05, reading and expandi
 
 - A file of level 0 needs the *epoch* of those that it replaces, which no interface tells. So once undated IDs have filled their six levels, their smallest merges go to RocksDB again.
 - `LARGE` rows are short too since [their values have files of their own](value-files.md), but RocksDB must go on flushing that column while older releases may run.
+
+## Why they were deleted
+
+Independent testers (models) found three bugs in release 0.5.0 that all came from this design.
+
+- [A merge turned a damaged byte into a wrong balance](bugs/merge-vouches-for-damage.md). The second rule under "How it stays safe" was wrong.
+- [Every node crashed at its first merge](bugs/preloaded-allocator-crashes-a-merge.md) under another allocator, and each compaction leaked a little heap.
+
+| Option | Verdict |
+| --- | --- |
+| Mend each: check every block, take RocksDB's own `malloc`, and detach its threads | The first needs a twin of RocksDB's block checksums, whose absence was a part of the gain. The private protocol and the changed exit of the process would stay. Not built |
+| Keep them behind a setting | The bugs would stay for whoever sets it. Not built |
+| **Delete them** | About 1,400 lines go, and no format changes |
+
+The price is the gain above: by the replay, about 2 µs of compaction for a transaction at the design size. That gain was never shown on whole nodes.

@@ -61,7 +61,7 @@ Releases 0.4.0 and 0.5.0 were then timed in turn, each on one node with its own 
 | The node's processor time | 44, 45, 43 | 28, 27, 25 |
 
 **The aim was half of the time, and it is missed.** Without `--rows` nothing has changed on one machine, and 300 million keys would take about a minute. This import has only nine files, so the old estimate's fault does not show.
-The profile is flat outside RocksDB's iterator. To halve it, the scanners would have to read and merge the tables in Java, as [compaction does](own-merges.md).
+The profile is flat outside RocksDB's iterator. To halve it, the scanners would have to read and merge the tables in Java, as [compaction once did](own-merges.md).
 
 ## What limits it now
 

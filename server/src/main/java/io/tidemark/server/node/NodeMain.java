@@ -4,7 +4,6 @@ import io.tidemark.server.app.NodeThreads;
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.server.thread.Priorities;
 import io.tidemark.store.engine.rocks.db.NodeListener;
-import io.tidemark.store.engine.rocks.hook.CompactionHook;
 import io.tidemark.store.os.Exit;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,7 +44,6 @@ public final class NodeMain {
     Runtime.getRuntime().addShutdownHook(hook);
     try {
       NodeListener.enable();
-      CompactionHook.setEnabled(true);
       Node node = Node.start(configFile);
       started.set(node);
       return node;

@@ -23,7 +23,6 @@ import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.db.Tuning;
 import io.tidemark.store.engine.rocks.flush.Flusher;
 import io.tidemark.store.engine.rocks.flush.StagedFiles;
-import io.tidemark.store.engine.rocks.merge.TableMerges;
 import io.tidemark.store.engine.rocks.read.PastSlices;
 import io.tidemark.store.engine.rocks.read.ReadState;
 import io.tidemark.store.engine.rocks.read.ReadStates;
@@ -109,7 +108,6 @@ final class OpenState implements AutoCloseable {
     database.checkNewFiles();
     StateHeader head = StateHeader.read(database.live());
     long lastFlush = StagedFiles.recover(database);
-    var _ = TableMerges.start(database);
     long bufferBytes = Tuning.writeBufferBytes(options.memoryBytes());
     lacksForgottenPayments = ForgottenPayments.areDue(database);
     this.database = database;

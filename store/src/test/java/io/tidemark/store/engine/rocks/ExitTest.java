@@ -9,12 +9,10 @@ import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.StateFolder;
-import io.tidemark.store.engine.rocks.hook.CompactionHook;
 import io.tidemark.store.os.Exit;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
@@ -45,34 +43,6 @@ class ExitTest {
   void aProgramEndsWhileItsStoresAreBeingFlushed() throws Exception {
     ChildProcess.Ended ended = ChildProcess.run(Committing.class, temp, "512m");
     assertThat(ended.exitCode()).as(ended.output()).isEqualTo(70);
-  }
-
-  @Test
-  void aNodeEndsAfterRocksDbsThreadsHaveCalledIntoJava() throws Exception {
-    ChildProcess.Ended ended = ChildProcess.run(Merging.class, temp, "128m");
-    assertThat(ended.exitCode()).as(ended.output()).isEqualTo(70);
-  }
-
-  static final class Merging {
-    private Merging() {}
-
-    public static void main(String[] arguments) {
-      CompactionHook.setEnabled(true);
-      var offered = new CountDownLatch(1);
-      try (var database =
-          new Database(new StateFolder(Path.of(arguments[0], "state")).prepare(), 64 << 20)) {
-        database.offerCompactionsTo(
-            (_, _, _) -> {
-              offered.countDown();
-              return Optional.empty();
-            });
-        while (offered.getCount() > 0) {
-          database.write(writes -> writes.put(Column.SMALL, new byte[1], new ByteWriter(0)));
-          database.flush();
-        }
-      }
-      System.exit(70);
-    }
   }
 
   /** Has so many stores that some flush is always under way. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.TxId;
@@ -17,6 +18,7 @@ import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.history.History;
 import io.tidemark.store.history.StateDigest;
@@ -27,6 +29,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +40,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 import org.rocksdb.SstFileMetaData;
 
 /** A flush is stopped at each step by a folder where it wants to make a file. */
@@ -127,6 +132,55 @@ class FlushTest {
         .isInstanceOfSatisfying(
             EngineException.class,
             e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
+  }
+
+  @Test
+  void aCounterThatIsDamagedBeforeItsIngestionIsReportedAndNeverMerged() throws IOException {
+    Database database = rig.engine.state().database();
+    var files = new ColumnFiles(database, Column.SMALL);
+    files.set(options -> options.setDisableAutoCompactions(true));
+    Random random = new Random(1);
+    List<byte[]> counters =
+        Stream.generate(() -> Longs.toByteArray(random.nextLong())).limit(5000).toList();
+    rig.commit(
+        writer -> {
+          for (int i = 0; i < counters.size(); i++) {
+            writer.write(Rig.key(BALANCES, "k" + i), counters.get(i));
+          }
+        });
+    Path blocked = block("staged-link");
+    assertThatThrownBy(rig.engine::flush).isInstanceOf(EngineException.class);
+    Path staged = rig.folder.resolve("db/staged-2-small");
+    byte[] bytes = Files.readAllBytes(staged);
+    bytes[Bytes.indexOf(bytes, counters.get(2500)) + 4] ^= 1;
+    Files.write(staged, bytes);
+    MoreFiles.deleteRecursively(blocked);
+    for (int flush = 0; flush < 12; flush++) {
+      rig.put(BALANCES, "k1", "overlaps the damaged table");
+      rig.engine.flush();
+    }
+
+    files.set(options -> options.setDisableAutoCompactions(false));
+    database.run(RocksDB::pauseBackgroundWork); // Waits for the compaction that is due.
+    database.run(RocksDB::continueBackgroundWork);
+
+    for (ThrowingCallable use :
+        List.<ThrowingCallable>of(
+            () -> database.live().get(Column.SMALL, Rig.key(BALANCES, "k2500")),
+            database::requireWritable)) {
+      assertThatThrownBy(use)
+          .isInstanceOfSatisfying(
+              EngineException.class,
+              e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
+    }
+    assertThat(rig.engine.damage()).isPresent();
+  }
+
+  @Test
+  void aStartDeletesWhatAMergeOfTheEarlierReleaseHasLeft() throws IOException {
+    Path left = Files.createFile(rig.folder.resolve("db/merged-7"));
+    rig.restart();
+    assertThat(left).doesNotExist();
   }
 
   @Test

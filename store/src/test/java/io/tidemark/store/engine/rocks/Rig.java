@@ -16,7 +16,6 @@ import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.files.StateFolder;
-import io.tidemark.store.engine.rocks.hook.CompactionHook;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -56,7 +55,6 @@ public final class Rig implements AutoCloseable {
   public boolean isDated;
 
   private final Set<Shortcut> shortcuts;
-  private final boolean isAsOnANode;
   private boolean isNewestFormat;
 
   public Rig(Path folder, EngineOptions options) {
@@ -67,18 +65,8 @@ public final class Rig implements AutoCloseable {
     this(folder, options, shortcuts, true);
   }
 
-  /** An embedded store leaves its large values and all its compactions to RocksDB. */
-  Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts, boolean isAsOnANode) {
-    this(folder, options, shortcuts, isAsOnANode, isAsOnANode);
-  }
-
-  private Rig(
-      Path folder,
-      EngineOptions options,
-      Set<Shortcut> shortcuts,
-      boolean isAsOnANode,
-      boolean isNewestFormat) {
-    this.isAsOnANode = isAsOnANode;
+  /** An embedded store leaves its large values to RocksDB. */
+  Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts, boolean isNewestFormat) {
     this.isNewestFormat = isNewestFormat;
     this.shortcuts = shortcuts;
     this.folder = folder;
@@ -88,7 +76,7 @@ public final class Rig implements AutoCloseable {
 
   /** One like a node's before its upgrade has ended: RocksDB has its large values. */
   public static Rig inEarlierFormat(Path folder, EngineOptions options) {
-    return new Rig(folder, options, Shortcut.ALL, true, false);
+    return new Rig(folder, options, Shortcut.ALL, false);
   }
 
   public static byte[] key(Space space, String text) {
@@ -111,8 +99,6 @@ public final class Rig implements AutoCloseable {
   }
 
   RocksEngine open() {
-    // It stays set, since the engine opens its database again after an install or a full disk.
-    CompactionHook.setEnabled(isAsOnANode);
     var opened =
         new RocksEngine(
             new StateFolder(folder),
@@ -212,7 +198,6 @@ public final class Rig implements AutoCloseable {
 
   @Override
   public void close() {
-    CompactionHook.setEnabled(false);
     engine.close();
   }
 }

@@ -5,12 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 import org.rocksdb.Status;
@@ -19,13 +17,11 @@ import org.rocksdb.Status;
 public record ColumnFiles(Database database, Column column) {
   /** Each level's table files. Level 0 has its newest first, and the others are in key order. */
   public List<List<SstFileMetaData>> levels() {
-    return database.call(db -> levelsOf(db, database.handle(column)));
-  }
-
-  static List<List<SstFileMetaData>> levelsOf(RocksDB rocks, ColumnFamilyHandle column) {
-    return rocks.getColumnFamilyMetaData(column).levels().stream()
-        .map(LevelMetaData::files)
-        .toList();
+    return database.call(
+        db ->
+            db.getColumnFamilyMetaData(database.handle(column)).levels().stream()
+                .map(LevelMetaData::files)
+                .toList());
   }
 
   public Optional<byte[]> lastKey() {

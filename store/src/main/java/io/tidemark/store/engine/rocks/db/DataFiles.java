@@ -77,10 +77,6 @@ public final class DataFiles {
     return files;
   }
 
-  public static OptionalInt checksumOf(SstFileMetaData file) {
-    return decode(file.fileChecksum());
-  }
-
   public static String nameOf(SstFileMetaData file) {
     return nameOf(file.fileName());
   }

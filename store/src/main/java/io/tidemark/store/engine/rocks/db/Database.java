@@ -1,11 +1,10 @@
 package io.tidemark.store.engine.rocks.db;
 
-import io.tidemark.store.data.ByteWriter;
 import com.google.common.annotations.VisibleForTesting;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.Refusals;
-import io.tidemark.store.engine.rocks.hook.CompactionHook;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +32,6 @@ import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileMetaData;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -63,7 +61,6 @@ public final class Database implements AutoCloseable {
 
   private final Path folder;
   private final Tuning tuning;
-  private final CompactionHook hook;
   private final RocksDB rocks;
   private final Map<Column, ColumnFamilyHandle> columns = new EnumMap<>(Column.class);
   private final Map<Column, Options> fileOptions = new EnumMap<>(Column.class);
@@ -97,7 +94,6 @@ public final class Database implements AutoCloseable {
     boolean directIo = !isDamaged && Platform.allowsDirectIo(folder);
     directBlockBytes = directIo ? Platform.blockBytes(folder) : 0;
     DBOptions options = tuning.database(directIo);
-    hook = new CompactionHook(options);
     List<ColumnFamilyDescriptor> wanted = new ArrayList<>();
     for (Column column : Column.stored()) {
       ColumnFamilyOptions own = tuning.column(column);
@@ -347,8 +343,6 @@ public final class Database implements AutoCloseable {
     try {
       if (!closed) {
         closed = true;
-        compacts = false;
-        hook.close();
         OPEN.remove(this);
         readings.forEach(reading -> reading.free(rocks));
         readings.clear();
@@ -360,30 +354,6 @@ public final class Database implements AutoCloseable {
       }
     } finally {
       gate.unlockWrite(stamp);
-    }
-  }
-
-  /** The worker should give up once the database no longer {@link #compacts}. */
-  public void offerCompactionsTo(CompactionHook.Worker worker) {
-    hook.offerTo(worker);
-  }
-
-  /**
-   * {@link ColumnFiles#levels}, for a thread that closing waits for, and that so must not wait for
-   * it.
-   */
-  public List<List<SstFileMetaData>> levelsForCompaction(Column column) {
-    long stamp = gate.tryReadLock();
-    if (stamp == 0) {
-      throw Refusals.closed();
-    }
-    try {
-      if (closed) {
-        throw Refusals.closed();
-      }
-      return ColumnFiles.levelsOf(rocks, handle(column));
-    } finally {
-      gate.unlockRead(stamp);
     }
   }
 

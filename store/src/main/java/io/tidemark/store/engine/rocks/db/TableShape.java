@@ -14,11 +14,6 @@ public record TableShape(int blockBytes, boolean isCompressed, Filter filter) {
   private static final int SMALL_BLOCK_BYTES = 4 << 10;
   private static final int LARGE_BLOCK_BYTES = 16 << 10;
 
-  public TableShape ofCompaction() {
-    return new TableShape(
-        blockBytes, isCompressed, filter == Filter.NONE ? filter : Filter.IN_PARTS);
-  }
-
   /** Request IDs are mostly hashes, which do not compress. */
   public static TableShape of(Column column) {
     return switch (column) {

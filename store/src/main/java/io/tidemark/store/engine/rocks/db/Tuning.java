@@ -141,7 +141,7 @@ public final class Tuning implements AutoCloseable {
   }
 
   /** The size at which a compaction ends a table. */
-  public static long tableBytes(Column column) {
+  private static long tableBytes(Column column) {
     return switch (column) {
       case META, DATED, REMEMBERED -> 8 * MIB;
       case LARGE -> 16 * MIB;

@@ -37,7 +37,9 @@ import java.util.stream.Stream;
  */
 public record StagedFiles(long number, List<Column> columns) {
   private static final String PREFIX = "staged-";
-  private static final Pattern NAME = Pattern.compile(PREFIX + "\\d+-\\w+");
+
+  /** It includes the tables of a merge that a crash of release 0.5.0 has broken off. */
+  private static final Pattern NAME = Pattern.compile(PREFIX + "\\d+-\\w+|merged-\\d+");
 
   /** Finishes the last flush, and returns its number. */
   public static long recover(Database database) {

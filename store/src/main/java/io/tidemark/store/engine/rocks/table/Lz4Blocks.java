@@ -34,7 +34,7 @@ public final class Lz4Blocks {
             ? IN_JAVA.compress(block.array(), 0, block.size(), out.array(), start, room)
             : call(
                 NATIVE,
-                MemorySegment.ofArray(block.array()),
+                block.array(),
                 block.size(),
                 MemorySegment.ofArray(out.array()).asSlice(start),
                 room);
@@ -45,30 +45,20 @@ public final class Lz4Blocks {
   /** Expands an array's first bytes, which a checksum has vouched for. */
   public static byte[] expand(byte[] packed, int packedLength, int length) {
     byte[] block = new byte[length];
-    expand(packed, 0, packedLength, block, length);
-    return block;
-  }
-
-  /** Fills an array's first bytes, or throws if the packed ones do not come to so many. */
-  static void expand(byte[] packed, int offset, int packedLength, byte[] block, int length) {
     int made =
         NATIVE_EXPAND == null
             ? LZ4Factory.safeInstance()
                 .safeDecompressor()
-                .decompress(packed, offset, packedLength, block, 0, length)
-            : call(
-                NATIVE_EXPAND,
-                MemorySegment.ofArray(packed).asSlice(offset, packedLength),
-                packedLength,
-                MemorySegment.ofArray(block).asSlice(0, length),
-                length);
+                .decompress(packed, 0, packedLength, block, 0)
+            : call(NATIVE_EXPAND, packed, packedLength, MemorySegment.ofArray(block), length);
     Check.that(made == length, "a block expands to its length", made, length);
+    return block;
   }
 
   private static int call(
-      MethodHandle lz4, MemorySegment source, int length, MemorySegment target, int room) {
+      MethodHandle lz4, byte[] source, int length, MemorySegment target, int room) {
     try {
-      return (int) lz4.invokeExact(source, target, length, room);
+      return (int) lz4.invokeExact(MemorySegment.ofArray(source), target, length, room);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call LZ4", e);
     }

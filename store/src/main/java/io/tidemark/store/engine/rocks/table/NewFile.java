@@ -3,17 +3,30 @@ package io.tidemark.store.engine.rocks.table;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Writes a file from its start to its end. It gives the disk a small piece at a time, so that a
  * sync of the log never waits behind much.
  */
 public final class NewFile implements AutoCloseable {
+  private static final int PIECE_BYTES = 256 << 10;
+
+  /** Direct I/O takes only whole blocks, and is not used where they are larger than this. */
+  private static final int MOST_BLOCK_BYTES = 64 << 10;
+
+  /** Native memory is reused. There is as much as was ever in use at once. */
+  private static final Queue<ByteBuffer> SPARE_PIECES = new ConcurrentLinkedQueue<>();
+
   private final FileChannel file;
   private final boolean isDirect;
   private final int blockBytes;
@@ -27,12 +40,12 @@ public final class NewFile implements AutoCloseable {
   public NewFile(Path path, long directBlockBytes) throws IOException {
     // A file that a crash has left may be a second name of one that is in use.
     Files.deleteIfExists(path);
-    isDirect = Pieces.allowDirectIo(directBlockBytes);
+    isDirect = directBlockBytes > 0 && MOST_BLOCK_BYTES % directBlockBytes == 0;
     blockBytes = isDirect ? (int) directBlockBytes : 1;
     file =
         FileChannel.open(
-            path, StandardOpenOption.CREATE_NEW, WRITE, isDirect ? Pieces.directOption() : WRITE);
-    piece = Pieces.take();
+            path, StandardOpenOption.CREATE_NEW, WRITE, isDirect ? directOption() : WRITE);
+    piece = Objects.requireNonNullElseGet(SPARE_PIECES.poll(), NewFile::newPiece).clear();
   }
 
   public long size() {
@@ -47,7 +60,7 @@ public final class NewFile implements AutoCloseable {
       done += length;
       if (!piece.hasRemaining()) {
         writePiece();
-        if (!isDirect && writtenBytes % (4 * Pieces.BYTES) == 0) {
+        if (!isDirect && writtenBytes % (4 * PIECE_BYTES) == 0) {
           file.force(false);
         }
       }
@@ -66,7 +79,7 @@ public final class NewFile implements AutoCloseable {
   public void close() {
     if (!isClosed) {
       isClosed = true;
-      Pieces.giveBack(piece);
+      SPARE_PIECES.add(piece);
       try {
         file.close();
       } catch (IOException _) {
@@ -80,5 +93,19 @@ public final class NewFile implements AutoCloseable {
       writtenBytes += file.write(piece, writtenBytes);
     }
     piece.clear();
+  }
+
+  private static ByteBuffer newPiece() {
+    return Arena.global().allocate(PIECE_BYTES, MOST_BLOCK_BYTES).asByteBuffer();
+  }
+
+  /** The option is public, but naming its class draws a warning that cannot be suppressed. */
+  private static OpenOption directOption() {
+    try {
+      Class<?> options = Class.forName("com.sun.nio.file.ExtendedOpenOption");
+      return (OpenOption) options.getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("this Java runtime lacks the module jdk.unsupported", e);
+    }
   }
 }

@@ -28,10 +28,6 @@ final class TableBlock {
     return out.putByte(value).putByte(value >>> 8).putByte(value >>> 16).putByte(value >>> 24);
   }
 
-  static int getFixed(byte[] array, int at) {
-    return Ints.fromBytes(array[at + 3], array[at + 2], array[at + 1], array[at]);
-  }
-
   int size() {
     return bytes.size();
   }
@@ -44,19 +40,12 @@ final class TableBlock {
   }
 
   /** Adds a row, whose key is followed by a tag of eight bytes. */
-  void addRow(
-      byte[] key,
-      int length,
-      int sharedWithLast,
-      long tag,
-      byte[] value,
-      int valueOffset,
-      int valueLength) {
+  void addRow(byte[] key, int length, int sharedWithLast, long tag, ByteWriter value) {
     int shared = beginEntry() ? 0 : sharedWithLast;
     int rest = length - shared;
-    bytes.putNumber(shared).putNumber((long) rest + Long.BYTES).putNumber(valueLength);
+    bytes.putNumber(shared).putNumber((long) rest + Long.BYTES).putNumber(value.size());
     bytes.put(key, shared, rest).putLong(Long.reverseBytes(tag));
-    bytes.put(value, valueOffset, valueLength);
+    bytes.put(value.array(), 0, value.size());
   }
 
   /** The whole block, which is valid until {@link #clear}. */

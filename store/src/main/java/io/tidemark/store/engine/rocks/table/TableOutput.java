@@ -3,7 +3,6 @@ package io.tidemark.store.engine.rocks.table;
 import io.tidemark.store.data.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.zip.CRC32C;
 import net.jpountz.xxhash.XXHash64;
 import net.jpountz.xxhash.XXHashFactory;
 
@@ -19,13 +18,12 @@ final class TableOutput implements AutoCloseable {
   /** RocksDB's code for the low half of an xxHash64. */
   static final int CHECKSUM_TYPE = 3;
 
-  static final int PLAIN = 0;
-  static final int LZ4 = 4;
-  static final int TRAILER_BYTES = 1 + Integer.BYTES;
+  private static final int PLAIN = 0;
+  private static final int LZ4 = 4;
+  private static final int TRAILER_BYTES = 1 + Integer.BYTES;
   private static final XXHash64 CHECKSUM = XXHashFactory.safeInstance().hash64();
 
   private final NewFile file;
-  private final CRC32C fileChecksum = new CRC32C();
   private final ByteWriter packed = new ByteWriter(8 << 10);
 
   TableOutput(Path path, long directBlockBytes) throws IOException {
@@ -36,34 +34,24 @@ final class TableOutput implements AutoCloseable {
     return file.size();
   }
 
-  /** That of all bytes so far. */
-  int checksum() {
-    return (int) fileChecksum.getValue();
-  }
-
   /** Stores a block, which it may append to, and returns the handle. */
   byte[] add(ByteWriter block, boolean compresses) throws IOException {
     ByteWriter stored = compresses && pack(block) ? packed.putByte(LZ4) : block.putByte(PLAIN);
     TableBlock.putFixed(stored, (int) CHECKSUM.hash(stored.array(), 0, stored.size(), 0));
     var handle = new ByteWriter(20).putNumber(size()).putNumber(stored.size() - TRAILER_BYTES);
-    append(stored);
+    file.append(stored.array(), stored.size());
     return handle.toArray();
   }
 
   /** Appends the file's last bytes, and makes it durable. */
   void finish(ByteWriter footer) throws IOException {
-    append(footer);
+    file.append(footer.array(), footer.size());
     file.finish();
   }
 
   @Override
   public void close() {
     file.close();
-  }
-
-  private void append(ByteWriter bytes) throws IOException {
-    fileChecksum.update(bytes.array(), 0, bytes.size());
-    file.append(bytes.array(), bytes.size());
   }
 
   /** Says whether that has saved an eighth, which is what RocksDB asks too. */

@@ -13,27 +13,27 @@ import java.util.TreeMap;
 final class TableProperties {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int SESSION_DIGITS = 20;
-  static final int TWO_LEVEL_INDEX = 2;
+  private static final int TWO_LEVEL_INDEX = 2;
 
   /** That of the files which get one sequence number for all their rows as they are ingested. */
   private static final int EXTERNAL_VERSION = 2;
 
   private final Map<String, byte[]> values = new TreeMap<>();
 
-  TableProperties(boolean isIngested) {
+  TableProperties() {
     putFixed("block.based.table.index.type", TWO_LEVEL_INDEX);
     putText("block.based.table.decoupled.partitioned.filters", "1");
     putText("block.based.table.prefix.filtering", "0");
     putText("block.based.table.whole.key.filtering", "1");
     putNumber("column.family.id", Integer.MAX_VALUE); // Any column may ingest it.
     putText("comparator", "leveldb.BytewiseComparator");
-    if (isIngested) {
-      putFixed("external_sst_file.version", EXTERNAL_VERSION);
-      values.put("external_sst_file.global_seqno", new byte[Long.BYTES]);
-    }
+    putFixed("external_sst_file.version", EXTERNAL_VERSION);
+    values.put("external_sst_file.global_seqno", new byte[Long.BYTES]);
     putNumber("format.version", TableWriter.FORMAT);
     putNumber("index.key.is.user.key", 1);
     putNumber("index.value.is.delta.encoded", 0);
+    putNumber("key.largest.seqno", 0);
+    putNumber("key.smallest.seqno", 0);
     putText("merge.operator", "nullptr");
     putText("prefix.extractor.name", "nullptr");
     // These three name the file's blocks in the block cache, so no two files may share them.

@@ -2,8 +2,6 @@ package io.tidemark.store.engine.rocks.table;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import io.tidemark.api.Bytes;
 import io.tidemark.api.Check;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.db.TableShape;
@@ -28,11 +26,11 @@ public final class TableWriter implements AutoCloseable {
   static final int FORMAT = 4;
 
   private static final long MAGIC = 0x88E241B785F4CFF7L;
-  static final int FOOTER_HANDLES_END = 41;
+  private static final int FOOTER_HANDLES_END = 41;
 
-  // What follows a row's key: a tag, which is a sequence number above the row's kind.
-  static final long DELETE = 0;
-  static final long PUT = 1;
+  // What follows a row's key: a sequence number of zero, above the row's kind.
+  private static final long DELETE = 0;
+  private static final long PUT = 1;
 
   private static final int ROWS_BETWEEN_RESTARTS = 16;
   private static final int INDEX_PART_BYTES = 4096;
@@ -43,8 +41,6 @@ public final class TableWriter implements AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Part(byte[] lastKey, ByteWriter block) {}
 
-  private final Path path;
-  private final boolean isIngested;
   private final TableShape shape;
   private final TableOutput output;
   private final TableBlock rows = new TableBlock(ROWS_BETWEEN_RESTARTS);
@@ -52,11 +48,8 @@ public final class TableWriter implements AutoCloseable {
   private final List<Part> indexParts = new ArrayList<>();
   private final List<Part> filterParts = new ArrayList<>();
   private final ByteWriter lastKey = new ByteWriter(256);
+  private final ByteWriter noValue = new ByteWriter(0);
   private TableBlock index = new TableBlock(1);
-  private Bytes firstKey = Bytes.EMPTY;
-  private long lastTag;
-  private long leastTag = Long.MAX_VALUE;
-  private long greatestTag;
   private long blockCount;
   private long rowCount;
   private long deleteCount;
@@ -67,37 +60,18 @@ public final class TableWriter implements AutoCloseable {
    * Replaces any file at the path. Unless the block size is zero, it writes past the page cache.
    */
   public TableWriter(Path path, TableShape shape, long directBlockBytes) throws IOException {
-    this(path, shape, directBlockBytes, true);
-  }
-
-  private TableWriter(Path path, TableShape shape, long directBlockBytes, boolean isIngested)
-      throws IOException {
-    this.path = path;
-    this.isIngested = isIngested;
     this.shape = shape;
     this.output = new TableOutput(path, directBlockBytes);
   }
 
-  /**
-   * One that is not ingested, since its rows come from other tables with their sequence numbers.
-   */
-  public static TableWriter ofMerge(Path path, TableShape shape, long directBlockBytes)
-      throws IOException {
-    return new TableWriter(path, shape, directBlockBytes, false);
-  }
-
-  /** How much it has stored so far. */
-  public long size() {
-    return output.size();
-  }
-
   /** Adds a row whose key is the start of an array. */
   public void put(byte[] key, int keyLength, ByteWriter value) throws IOException {
-    add(key, keyLength, PUT, value.array(), 0, value.size());
+    add(key, keyLength, PUT, value);
   }
 
   public void delete(byte[] key, int keyLength) throws IOException {
-    add(key, keyLength, DELETE, key, 0, 0);
+    deleteCount++;
+    add(key, keyLength, DELETE, noValue);
   }
 
   /** Whether no key so far is greater than this one. */
@@ -106,13 +80,11 @@ public final class TableWriter implements AutoCloseable {
   }
 
   /** Ends a table that has at least one row, and syncs its file. */
-  @CanIgnoreReturnValue
-  public TableSummary finish() throws IOException {
+  public void finish() throws IOException {
     Check.that(rowCount > 0, "a table has a row");
     endBlock();
     endIndexPart();
     endFilterPart();
-    long rowBytes = output.size();
     TableProperties properties = describeRows();
     var handles = new TableBlock(1);
     if (!filterParts.isEmpty()) {
@@ -123,19 +95,7 @@ public final class TableWriter implements AutoCloseable {
     properties.putNumber("index.partitions", indexParts.size());
     properties.putNumber("index.size", output.size() - indexStart);
     handles.add("rocksdb.properties".getBytes(US_ASCII), output.add(properties.toBlock(), false));
-    ByteWriter footer = footer(output.add(handles.finish(), false), indexHandle);
-    long bytes = output.size() + footer.size();
-    output.finish(footer);
-    return new TableSummary(
-        path,
-        bytes,
-        rowBytes,
-        output.checksum(),
-        rowCount,
-        firstKey,
-        lastKeyWithTag(),
-        leastTag >>> Byte.SIZE,
-        greatestTag >>> Byte.SIZE);
+    output.finish(footer(output.add(handles.finish(), false), indexHandle));
   }
 
   @Override
@@ -143,45 +103,30 @@ public final class TableWriter implements AutoCloseable {
     output.close();
   }
 
-  /** A key's rows must come newest first. They share a block, as the index has no tags. */
-  void add(byte[] key, int length, long tag, byte[] value, int valueOffset, int valueLength)
-      throws IOException {
-    int shared = sharedWithLast(key, length, tag);
-    if (shared >= 0 && rows.size() >= shape.blockBytes()) {
-      endBlock();
-    }
-    rows.addRow(key, length, shared < 0 ? length : shared, tag, value, valueOffset, valueLength);
-    if (shape.filter() != TableShape.Filter.NONE && shared >= 0) {
-      filter.add(key, length);
-    }
+  private void add(byte[] key, int length, long kind, ByteWriter value) throws IOException {
+    int shared = sharedWithLast(key, length);
+    rows.addRow(key, length, shared, kind, value);
     lastKey.truncate(0);
     lastKey.put(key, 0, length);
-    lastTag = tag;
-    leastTag = Math.min(leastTag, tag);
-    greatestTag = Math.max(greatestTag, tag);
-    if (rowCount++ == 0) {
-      firstKey = lastKeyWithTag();
-    }
-    deleteCount += PUT - (tag & PUT);
+    rowCount++;
     keyBytes += length;
-    valueBytes += valueLength;
+    valueBytes += value.size();
+    if (shape.filter() != TableShape.Filter.NONE) {
+      filter.add(key, length);
+    }
+    if (rows.size() >= shape.blockBytes()) {
+      endBlock();
+    }
   }
 
-  /** Negative for the same key. */
-  private int sharedWithLast(byte[] key, int length, long tag) {
+  private int sharedWithLast(byte[] key, int length) {
     byte[] last = lastKey.array();
     int shared = Arrays.mismatch(last, 0, lastKey.size(), key, 0, length);
     Check.that(
-        shared < 0
-            ? tag >>> Byte.SIZE < lastTag >>> Byte.SIZE
-            : shared == lastKey.size()
-                || (shared < length && (last[shared] & 0xFF) < (key[shared] & 0xFF)),
+        shared == lastKey.size()
+            || (shared >= 0 && shared < length && (last[shared] & 0xFF) < (key[shared] & 0xFF)),
         "a table's keys ascend");
     return shared;
-  }
-
-  private Bytes lastKeyWithTag() {
-    return Bytes.wrap(lastKey.toArray()).concat(Bytes.ofLong(Long.reverseBytes(lastTag)));
   }
 
   private void endBlock() throws IOException {
@@ -212,9 +157,7 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private TableProperties describeRows() {
-    var properties = new TableProperties(isIngested);
-    properties.putNumber("key.smallest.seqno", leastTag >>> Byte.SIZE);
-    properties.putNumber("key.largest.seqno", greatestTag >>> Byte.SIZE);
+    var properties = new TableProperties();
     properties.putText("compression", shape.isCompressed() ? "LZ4" : "NoCompression");
     properties.putNumber("data.size", output.size());
     properties.putNumber("tail.start.offset", output.size());

@@ -3,7 +3,7 @@
  * through JNI for each row, and three times as long. Start at {@code TableWriter}.
  *
  * <p>The files have version 4 of the block-based table format, which RocksDB keeps frozen. It reads
- * them like any others. {@code TableReader} reads only whole tables, for a merge.
+ * them like any others, so nothing here reads a file.
  */
 @NullMarked
 package io.tidemark.store.engine.rocks.table;

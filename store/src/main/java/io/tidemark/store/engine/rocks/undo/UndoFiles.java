@@ -1,7 +1,7 @@
 package io.tidemark.store.engine.rocks.undo;
 
-import io.tidemark.store.data.ByteWriter;
 import com.google.common.primitives.Longs;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
