@@ -3,6 +3,7 @@ package io.tidemark.cli.ledger;
 import static io.tidemark.cli.ledger.SheetHeader.trim;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.io.FileBackedOutputStream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.ledger.Open;
@@ -29,7 +30,7 @@ import org.apache.commons.io.input.BOMInputStream;
  * delimiter. Titles above it, empty rows and other columns are passed over. Only the {@link
  * ControlTotals} show that none of them bears on a balance.
  */
-final class AccountSheet {
+final class AccountSheet implements AutoCloseable {
   private static final int TITLE_LINES = 100;
 
   private static final Pattern STARTS_WITH_DIGIT = Pattern.compile("\\d");
@@ -74,17 +75,34 @@ final class AccountSheet {
     void badRow(long line, String why);
   }
 
+  private static final int MOST_BYTES_IN_MEMORY = 16 << 20;
+
+  private final FileBackedOutputStream copy = new FileBackedOutputStream(MOST_BYTES_IN_MEMORY);
   private final Path file;
   private final Charset encoding;
   private final Amounts amounts;
   private final List<String> ignored;
 
-  /** {@code ignored} has headings, {@code column:N}, or {@code line:N} for a title. */
-  AccountSheet(Path file, Charset encoding, Amounts amounts, List<String> ignored) {
+  /**
+   * Copies the file, so that every pass reads the same rows whatever becomes of it.
+   *
+   * @param ignored headings, {@code column:N}, or {@code line:N} for a title
+   */
+  AccountSheet(Path file, Charset encoding, Amounts amounts, List<String> ignored)
+      throws IOException {
+    try (copy) {
+      Files.copy(file, copy);
+    }
     this.file = file;
     this.encoding = encoding;
     this.amounts = amounts;
     this.ignored = ignored;
+  }
+
+  /** Deletes the copy. */
+  @Override
+  public void close() throws IOException {
+    copy.reset();
   }
 
   /** Visits every row, and returns the header. */
@@ -116,7 +134,7 @@ final class AccountSheet {
   }
 
   private void refuseWorkbook() throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream in = copy.asByteSource().openStream()) {
       if (WORKBOOK_STARTS.contains(HexFormat.of().formatHex(in.readNBytes(4)))) {
         throw new IOException(file + " is a workbook; save its sheet as CSV, in UTF-8");
       }
@@ -126,7 +144,7 @@ final class AccountSheet {
   private BufferedReader open() throws IOException {
     BOMInputStream bytes =
         BOMInputStream.builder()
-            .setInputStream(Files.newInputStream(file))
+            .setInputStream(copy.asByteSource().openStream())
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get();
     Charset charset = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : encoding;

@@ -105,13 +105,17 @@ final class ImportCommand extends ClientCommand {
   @Override
   protected Exit run() throws IOException {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
-      throw new IllegalArgumentException(
-          file + " is read more than once, so it must be an ordinary file");
+      throw new IllegalArgumentException(file + " must be an ordinary file");
     }
     Character mark = decimal == null ? null : Character.valueOf(decimal == Mark.POINT ? '.' : ',');
     var amounts = new Amounts(mark, minorUnits);
-    var sheet = new AccountSheet(file, encoding, amounts, ignored);
-    checkFile(sheet, ControlTotals.parse(controlTotals, amounts));
+    try (var sheet = new AccountSheet(file, encoding, amounts, ignored)) {
+      return run(sheet, ControlTotals.parse(controlTotals, amounts));
+    }
+  }
+
+  private Exit run(AccountSheet sheet, ControlTotals control) throws IOException {
+    checkFile(sheet, control);
     if (!dryRun && badRows.count() == 0) {
       checkBanks();
     }

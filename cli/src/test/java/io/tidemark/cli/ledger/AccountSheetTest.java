@@ -228,9 +228,26 @@ class AccountSheetTest {
 
   private Map<Long, Object> read(String text, Charset charset, Amounts amounts) throws IOException {
     Path file = Files.writeString(folder.resolve("accounts.csv"), text, charset);
+    try (var sheet = new AccountSheet(file, UTF_8, amounts, List.of())) {
+      return rowsOf(sheet);
+    }
+  }
+
+  @Test
+  void everyPassReadsTheSameRowsThoughTheFileIsSavedAgain() throws IOException {
+    String header = "account,currency,balance\n";
+    Path file = Files.writeString(folder.resolve("accounts.csv"), header + "a/1,EUR,100.00\n");
+    try (var sheet = new AccountSheet(file, UTF_8, new Amounts(null, false), List.of())) {
+      Map<Long, Object> checked = rowsOf(sheet);
+      Files.writeString(file, header + "a/1,EUR,9000.00\n");
+
+      assertThat(rowsOf(sheet)).hasSize(1).isEqualTo(checked);
+    }
+  }
+
+  private static Map<Long, Object> rowsOf(AccountSheet sheet) throws IOException {
     Map<Long, Object> rows = new TreeMap<>();
-    new AccountSheet(file, UTF_8, amounts, List.of())
-        .read(
+    sheet.read(
             new AccountSheet.Visitor() {
               @Override
               public void account(long line, Open.NewAccount account) {

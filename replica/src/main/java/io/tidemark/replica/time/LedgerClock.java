@@ -35,6 +35,11 @@ public final class LedgerClock {
     /** The time of the majority's wall clocks. */
     long millis();
 
+    /** The same, as far as it is certain to have come. */
+    default long reachedMillis() {
+      return millis();
+    }
+
     /** How far that may be off, because the clocks have not agreed since this node started. */
     Duration doubt();
 
@@ -69,7 +74,7 @@ public final class LedgerClock {
     boolean isInDoubt = !clocks.doubt().isZero();
     run();
     millis = Math.max(millis, (double) latestMillis);
-    double wall = clocks.millis();
+    double wall = clocks.reachedMillis();
     Duration longest = isWarm ? LONGEST_STEP : LONGEST_COLD_STEP;
     if (latestMillis == 0 || (millis < wall && wall - millis <= longest.toMillis())) {
       millis = wall;
@@ -101,7 +106,7 @@ public final class LedgerClock {
   /** An operator's step forward, of any length. It stops at the majority's time. */
   public synchronized void advanceTo(long vouchedMillis) {
     run();
-    millis = Math.max(millis, (double) Math.min(vouchedMillis, clocks.millis()));
+    millis = Math.max(millis, (double) Math.min(vouchedMillis, clocks.reachedMillis()));
   }
 
   /** Moves on by the time that has passed since the last call. */
@@ -117,7 +122,7 @@ public final class LedgerClock {
     readAtNanos = nanos;
     readAtOwnMillis = ownMillis;
     if (millis > 0) {
-      double wall = clocks.millis();
+      double wall = clocks.reachedMillis();
       millis =
           wall - (millis + elapsed) > LONGEST_STEP.toMillis()
               ? Math.min(millis + elapsed * RATE_WHEN_BEHIND, wall)

@@ -44,12 +44,21 @@ public final class MajorityClock implements InstantSource, LedgerClock.Sources {
     long millisAt(long nanos) {
       return millis + (nanos - atNanos) / 1_000_000;
     }
+
+    /** Sets it to a time. The fraction of a millisecond stays, or each call would lose one. */
+    Reading setTo(long time, long nanos) {
+      return new Reading(time, nanos - (nanos - atNanos) % 1_000_000);
+    }
   }
 
   private final InstantSource wall;
   private final LongSupplier nanos;
   private final Map<String, Reading> reports = new TreeMap<>();
   private volatile Reading agreed;
+
+  /** How far this machine's wall clock was ahead of {@link #millis} when that was last agreed on. */
+  private volatile long ownErrorMillis;
+
   private volatile boolean supported;
   private volatile boolean hasAgreed;
   private volatile Duration doubt = ChronoUnit.FOREVER.getDuration();
@@ -137,25 +146,39 @@ public final class MajorityClock implements InstantSource, LedgerClock.Sources {
     }
     long reached = times[times.length - quorum];
     long highest = times[quorum - 1];
-    // With every report these two are the median. Among a bare majority either may be the wrong
-    // clock, so the time goes on as it was for as long as it lies between them.
     long earliest =
         Arrays.stream(times, times.length - quorum, quorum)
             .filter(time -> time >= loggedMillis - AGREEMENT_MILLIS)
             .findFirst()
             .orElse(reached);
-    long millis = everClear ? Math.clamp(agreed.millisAt(now), reached, highest) : earliest;
+    long millis = everClear ? goOn(agreed.millisAt(now), reached, highest) : earliest;
     everClear |= highest - earliest <= AGREEMENT_MILLIS;
     doubt = Duration.ofMillis(everClear ? 0 : highest - earliest);
     agreeOn(millis, now); // Whoever finds the time known must find its doubt too.
     supported = highest - reached <= DISAGREEMENT_MILLIS;
   }
 
+  /**
+   * With every report, {@code reached} and {@code highest} are the median. Among a bare majority
+   * either may be the wrong clock, so the time goes on as it was between them. Once it is near only
+   * one, it follows that, since the monotonic clock drifts.
+   */
+  private static long goOn(long running, long reached, long highest) {
+    long between = Math.clamp(running, reached, highest);
+    boolean nearFirst = between - reached <= AGREEMENT_MILLIS;
+    boolean nearLast = highest - between <= AGREEMENT_MILLIS;
+    return nearFirst == nearLast || highest - reached <= 2 * AGREEMENT_MILLIS
+        ? between
+        : nearFirst ? reached : highest;
+  }
+
   private void agreeOn(long millis, long now) {
     if (hasAgreed && millis - agreed.millisAt(now) > AGREEMENT_MILLIS) {
       steppedAtNanos = OptionalLong.of(now);
     }
-    agreed = new Reading(millis, now);
+    long error = wall.millis() - millis;
+    ownErrorMillis = Math.abs(error) <= TOLERANCE_MILLIS ? 0 : error;
+    agreed = agreed.setTo(millis, now);
     hasAgreed = true;
   }
 
@@ -199,6 +222,16 @@ public final class MajorityClock implements InstantSource, LedgerClock.Sources {
     }
     long majority = agreed.millisAt(nanos.getAsLong());
     return Math.abs(own - majority) <= TOLERANCE_MILLIS ? own : majority;
+  }
+
+  /** Time since a majority was last heard counts only as far as both of this machine's clocks show it. */
+  @Override
+  public long reachedMillis() {
+    long millis = millis();
+    return hasAgreed
+        ? Math.min(
+            millis, Math.max(ownMillis() - ownErrorMillis, agreed.millis + TOLERANCE_MILLIS))
+        : millis;
   }
 
   @Override

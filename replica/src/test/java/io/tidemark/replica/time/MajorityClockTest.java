@@ -17,9 +17,41 @@ class MajorityClockTest {
 
   private long trueMillis = 1_800_000_000_000L;
   private long ownError;
+
+  /** What the monotonic clock has gained on the true time. */
+  private long gainedNanos;
+
   private final MajorityClock clock =
       new MajorityClock(
-          () -> Instant.ofEpochMilli(trueMillis + ownError), () -> trueMillis * 1_000_000);
+          () -> Instant.ofEpochMilli(trueMillis + ownError), () -> trueMillis * 1_000_000 + gainedNanos);
+
+  /** Each round of reports takes 250 ms, and a fraction of one that comes and goes. */
+  @ParameterizedTest
+  @CsvSource({"-3600000, 0", "-3600000, -2500000", "3600000, 2500000", "-1900, 0"})
+  void theTimeKeepsUpBesideOneWrongClockInABareMajority(long peerError, long gainedEachRound) {
+    clock.hear("b", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    for (int round = 0; round < 10_000; round++) {
+      trueMillis += 250;
+      gainedNanos += gainedEachRound + (round % 2 == 0 ? 600_000 : -600_000);
+      clock.hear("b", trueMillis + peerError, clock.stamp());
+      clock.update("a", VOTERS);
+    }
+
+    assertThat(clock.millis()).isEqualTo(trueMillis);
+  }
+
+  @Test
+  void aFastMonotonicClockTakesNoDateAheadWhileTheNodeIsAway() {
+    clock.hear("b", trueMillis, clock.stamp());
+    clock.update("a", VOTERS);
+    assertThat(clock.ledger().dateAfter(0)).isEqualTo(trueMillis);
+
+    trueMillis += 3_600_000;
+    gainedNanos += Duration.ofSeconds(36).toNanos();
+
+    assertThat(clock.ledger().reading()).hasValue(trueMillis);
+  }
 
   @ParameterizedTest
   @CsvSource({"2, 0", "-2, 0", "0, 2", "0, -2"})

@@ -125,7 +125,7 @@ public final class Operations {
       Rehearsals.requireServed(principal, Purpose.PURPOSE_REHEARSAL);
     }
     revocations.requireCompleteFor(principal);
-    if (System.currentTimeMillis() > caller.expiryMillis()) {
+    if (sources.clock().millis() > caller.expiryMillis()) {
       throw TidemarkException.forbidden("the certificate of " + principal.name() + " has expired");
     }
     tally.countCaller(caller);

@@ -13,6 +13,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.replica.answer.MemoryReads;
+import io.tidemark.replica.answer.QueryRights;
 import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.replica.answer.WriteReplies;
@@ -192,7 +193,7 @@ final class Reads {
           return sources.preparer().query(access.committed(), newest, caller, call);
         }
       }
-      requireAllowedAtWatermark(access, data, caller, call);
+      QueryRights.requireAtWatermark(sources.preparer(), access, data, caller, call);
     }
     var archive = new QueryArchive(sources, waitsForArchive);
     try (archive) {
@@ -202,27 +203,6 @@ final class Reads {
     } catch (TidemarkException e) {
       archive.requireNotNeeded();
       throw e;
-    }
-  }
-
-  /**
-   * For a query that looks its caller's rights up among its data, and not in {@link Reader#rights}.
-   * At an earlier version the caller may have lost them since, and at a later one they may be
-   * undone.
-   */
-  private void requireAllowedAtWatermark(
-      ReadRights access, Snapshot data, Principal caller, Operation.Call call) {
-    long ahead = data.version().seqno() - access.watermark().seqno();
-    if (ahead == 0) {
-      return;
-    }
-    try {
-      var _ = sources.preparer().query(access.committed(), access, caller, call);
-    } catch (TidemarkException e) {
-      // Rows that have been retired since, or that are not there yet, say nothing about rights.
-      if (ahead < 0 ? e.code() != ErrorCode.TOO_OLD : e.code() == ErrorCode.FORBIDDEN) {
-        throw e;
-      }
     }
   }
 

@@ -52,6 +52,8 @@ class ReadsTest {
 
   record None() {}
 
+  record Cents(long cents) {}
+
   private record App(String name, List<Table> tables, List<Procedure<?>> procedures)
       implements Application {}
 
@@ -211,6 +213,34 @@ class ReadsTest {
     var found = new Upgrade(catalog(OWN, finds), catalog(OWN, finds));
 
     assertThat(ask(NORTH, "ask", found, ACTIVATION, BEFORE)).contains("told");
+  }
+
+  @Test
+  void anEarlierVersionsQueryIsAnsweredWhateverADeploymentHasMadeOfIt() {
+    Procedure<?> throwing = Procedure.query("ask", None.class, (_, _) -> List.of().getFirst());
+    Procedure<?> renamed = Procedure.query("ask", Cents.class, (_, _) -> "new");
+    for (Catalog after : List.of(catalog(OWN), catalog(OWN, throwing), catalog(OWN, renamed))) {
+      var changed = new Upgrade(catalog(OWN, ASK), after);
+
+      assertThat(ask(NORTH, "ask", changed, BEFORE, ACTIVATION)).contains("told");
+    }
+  }
+
+  @Test
+  void aDroppedQueryStillGoesByTheRightsThatItsCallerHasNow() {
+    Procedure<?> untilBusy =
+        Procedure.query(
+            "ask",
+            None.class,
+            (tx, _) -> {
+              if (tx.get(OWN, BUSY) != null) {
+                throw TidemarkException.forbidden("the grant was withdrawn");
+              }
+              return "told";
+            });
+    var dropped = new Upgrade(catalog(OWN, untilBusy), catalog(OWN));
+
+    assertFails(ErrorCode.FORBIDDEN, () -> ask(NORTH, "ask", dropped, BEFORE, ACTIVATION));
   }
 
   @Test

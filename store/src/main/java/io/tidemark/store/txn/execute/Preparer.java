@@ -315,6 +315,11 @@ public final class Preparer {
     }
   }
 
+  /** One that runs, on any version, the applications that were active at this one. */
+  public Preparer withCodeOf(Snapshot version) {
+    return new Preparer(catalogs.at(version), options, code, monitor);
+  }
+
   @Nullable CallMonitor monitor() {
     return monitor;
   }

@@ -117,6 +117,17 @@ class ArchitectureTest {
     assertThat(Environment.class.getMethods()).filteredOn(Method::isDefault).isEmpty();
   }
 
+  /** One machine's wall clock may be wrong, so an answer goes by the majority's. */
+  @Test
+  void theFrontJudgesNoCallerByItsOwnWallClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.tidemark.server.front..")
+        .should()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(PRODUCT);
+  }
+
   @Test
   void theFrontLeavesProposingToTheReplica() {
     noClasses()
