@@ -248,17 +248,17 @@ class AccountSheetTest {
   private static Map<Long, Object> rowsOf(AccountSheet sheet) throws IOException {
     Map<Long, Object> rows = new TreeMap<>();
     sheet.read(
-            new AccountSheet.Visitor() {
-              @Override
-              public void account(long line, Open.NewAccount account) {
-                rows.put(line, account);
-              }
+        new AccountSheet.Visitor() {
+          @Override
+          public void account(long line, Open.NewAccount account) {
+            rows.put(line, account);
+          }
 
-              @Override
-              public void badRow(long line, String why) {
-                rows.put(line, why);
-              }
-            });
+          @Override
+          public void badRow(long line, String why) {
+            rows.put(line, why);
+          }
+        });
     return rows;
   }
 }

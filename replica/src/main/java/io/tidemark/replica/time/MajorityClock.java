@@ -56,7 +56,9 @@ public final class MajorityClock implements InstantSource, LedgerClock.Sources {
   private final Map<String, Reading> reports = new TreeMap<>();
   private volatile Reading agreed;
 
-  /** How far this machine's wall clock was ahead of {@link #millis} when that was last agreed on. */
+  /**
+   * How far this machine's wall clock was ahead of {@link #millis} when that was last agreed on.
+   */
   private volatile long ownErrorMillis;
 
   private volatile boolean supported;
@@ -224,13 +226,15 @@ public final class MajorityClock implements InstantSource, LedgerClock.Sources {
     return Math.abs(own - majority) <= TOLERANCE_MILLIS ? own : majority;
   }
 
-  /** Time since a majority was last heard counts only as far as both of this machine's clocks show it. */
+  /**
+   * Time since a majority was last heard counts only as far as both of this machine's clocks show
+   * it.
+   */
   @Override
   public long reachedMillis() {
     long millis = millis();
     return hasAgreed
-        ? Math.min(
-            millis, Math.max(ownMillis() - ownErrorMillis, agreed.millis + TOLERANCE_MILLIS))
+        ? Math.min(millis, Math.max(ownMillis() - ownErrorMillis, agreed.millis + TOLERANCE_MILLIS))
         : millis;
   }
 

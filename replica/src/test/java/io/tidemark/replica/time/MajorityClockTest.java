@@ -23,7 +23,8 @@ class MajorityClockTest {
 
   private final MajorityClock clock =
       new MajorityClock(
-          () -> Instant.ofEpochMilli(trueMillis + ownError), () -> trueMillis * 1_000_000 + gainedNanos);
+          () -> Instant.ofEpochMilli(trueMillis + ownError),
+          () -> trueMillis * 1_000_000 + gainedNanos);
 
   /** Each round of reports takes 250 ms, and a fraction of one that comes and goes. */
   @ParameterizedTest

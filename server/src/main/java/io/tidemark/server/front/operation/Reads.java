@@ -10,7 +10,6 @@ import io.tidemark.api.Role;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Index;
-import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.replica.answer.MemoryReads;
 import io.tidemark.replica.answer.QueryRights;

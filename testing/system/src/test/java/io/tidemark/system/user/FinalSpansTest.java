@@ -86,8 +86,16 @@ class FinalSpansTest {
     Run(int seed) {
       this.seed = seed;
       random = new SplittableRandom(seed);
-      preparer = new Preparer(CATALOG, TransactionOptions.DEFAULT.withClocks(this::wall, () -> 0));
+      var options = TransactionOptions.DEFAULT.withClocks(this::wall, () -> 0);
+      preparer = new Preparer(CATALOG, options.withHistory((id, _) -> isInLog(id)));
       isUpgraded = seed % 2 == 0;
+    }
+
+    private boolean isInLog(TxId id) {
+      return log.stream()
+          .filter(batch -> batch.lastSeqno() >= id.seqno())
+          .limit(1)
+          .anyMatch(batch -> batch.term() == id.term());
     }
 
     void play() {
