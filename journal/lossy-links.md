@@ -1,8 +1,8 @@
 # A lone voter on a lossy link
 
 **Decided:** while lost packets hold up commits at a deciding voter that has no neighbour, the leader sends it each message twice, on two streams, if the second can leave at once.
-**Still holds:** yes.
-**Superseded by:** nothing.
+**Still holds:** no.
+**Superseded by:** [Deleting what showed no gain](deleting-unproved-gains.md). Commit `e416c52b` has the code.
 
 ## The problem
 
@@ -68,7 +68,7 @@ Whole nodes have not run under real loss.
 
 ## A link that is nearly full
 
-Second copies slow such a link, which is [an open bug](../docs/known-issues.md#open-bugs). They end only once a queue of 60 ms has built up, and a link with little room takes long to work that off.
+Second copies slow such a link, which was an open bug until they were deleted. They end only once a queue of 60 ms has built up, and a link with little room takes long to work that off.
 These are the median ms to a majority in `RelayTest.secondCopiesDoNotSlowALinkThatIsNearlyFull`, over seeds 1 to 10. The floor is 40, and the test wants under 50.
 
 | Second copies | Least | Mean | Most | Seeds that fail |

@@ -367,11 +367,6 @@ public final class Replica {
     }
 
     @Override
-    public void sendSpare(String to, Message.Bulk message) {
-      outbox.add(() -> environment.sendSpare(to, message));
-    }
-
-    @Override
     public void sendBulk(Route route, Message.Bulk message) {
       outbox.add(() -> environment.sendBulk(route, message));
     }

@@ -31,12 +31,6 @@ public interface Host {
   /** Starts a message on its route, on the bulk lane. Any hop may drop it. */
   void sendBulk(Route route, Message.Bulk message);
 
-  /**
-   * Sends a member a second copy of the last message, unless that would have to wait. No lost
-   * packet holds up both copies.
-   */
-  void sendSpare(String to, Message.Bulk message);
-
   /** Overwrites the witness, which is kept in memory-backed storage outside the data folder. */
   void witness(WitnessState state);
 

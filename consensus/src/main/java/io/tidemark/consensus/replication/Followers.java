@@ -80,19 +80,6 @@ public final class Followers {
     return null;
   }
 
-  /** Whether it is outside the leader's region, and no other follower there could lend to it. */
-  boolean isLone(Progress follower, long now) {
-    String region = follower.contact().region();
-    for (Progress other : all) {
-      if (!other.equals(follower)
-          && other.contact().region().equals(region)
-          && other.contact().reachable(now)) {
-        return false;
-      }
-    }
-    return !region.equals(settings.region());
-  }
-
   /** Works out again how long a commit takes on idle links, and whose answers come last in it. */
   void findDecisive(long now) {
     commitTrip = majorityTrip(_ -> true, now);

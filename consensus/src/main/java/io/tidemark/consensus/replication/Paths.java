@@ -138,29 +138,6 @@ final class Paths {
     return now - follower.inflights().round() < timing.heartbeat() + timeout(follower);
   }
 
-  /** Learns from an acknowledgement whether lost packets on the way to it hold up commits. */
-  void judgeLosses(Progress follower, long committed, long now) {
-    Inflights inflights = follower.inflights();
-    Flight awaited = inflights.oldest();
-    if (awaited == null) {
-      return;
-    }
-    if (inflights.overtakenByNanos() >= timing.slow()) {
-      follower.link().onQueue(now);
-    } else if (committed <= awaited.after
-        && inflights.wasOvertakenAfter(awaited.after)
-        && inflights.overtakenByNanos() < timing.ackSlack()
-        && now - awaited.sentAt() >= follower.contact().roundTrip(now) + timing.ackSlack()
-        && followers.isLone(follower, now)) {
-      follower.link().onHoldUp(awaited.after, now);
-    }
-  }
-
-  /** Whether this follower is to get a second copy of each new message. */
-  boolean needsSpare(Progress follower, long now) {
-    return follower.link().wantsTwoCopies(now) && follower.isDecisive() && now >= congestedUntil;
-  }
-
   /** Whether the copy that it waits for is held up behind the leader's full link, or a relay. */
   boolean isQueued(Progress follower, long now) {
     Flight flight = follower.inflights().oldest();

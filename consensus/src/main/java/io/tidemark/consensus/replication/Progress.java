@@ -30,7 +30,6 @@ public final class Progress {
   private final CatchUpLimit catchUp;
   private final UnsentEntries unsent;
   private final FallbackRoute fallback;
-  private final LossyLink link;
   private final Timing timing;
   private final LagTimer lag;
   private final LagTimer applyLag;
@@ -61,7 +60,6 @@ public final class Progress {
     catchUp = new CatchUpLimit(settings, timing);
     unsent = new UnsentEntries(settings.messageBytes());
     fallback = new FallbackRoute(timing);
-    link = new LossyLink(timing);
     drift = new Drift(timing);
     anchorTerm = term - 1;
   }
@@ -164,10 +162,6 @@ public final class Progress {
 
   FallbackRoute fallback() {
     return fallback;
-  }
-
-  LossyLink link() {
-    return link;
   }
 
   UnsentEntries unsent() {

@@ -201,11 +201,6 @@ public final class Replicator {
           case OTHERS -> paths.thriftilyTo(to, entries, now);
         };
     sendNew(to, route, entries, now);
-    for (Progress follower : to) {
-      if (paths.needsSpare(follower, now)) {
-        host.sendSpare(follower.name(), messageOf(entries));
-      }
-    }
   }
 
   private void sendNew(List<Progress> to, Route route, List<LogEntry> entries, long now) {
@@ -240,7 +235,6 @@ public final class Replicator {
     Inflights inflights = follower.inflights();
     inflights.onAck(ack, now);
     follower.unsent().keepAfter(inflights.sent());
-    paths.judgeLosses(follower, log.committed().seqno(), now);
     if (inflights.isStuck(timing.patience(), paths.isQueued(follower, now))) {
       // Those that wait for the same entry start over with it, and so share the new copies.
       long stuckAt = inflights.received();
@@ -299,10 +293,7 @@ public final class Replicator {
   }
 
   private void ship(Route route, List<LogEntry> entries) {
-    host.sendBulk(route, messageOf(entries));
-  }
-
-  private Append messageOf(List<LogEntry> entries) {
-    return new Append(state.origin(), state.term(), log.committed().seqno(), entries);
+    long term = state.term();
+    host.sendBulk(route, new Append(state.origin(), term, log.committed().seqno(), entries));
   }
 }

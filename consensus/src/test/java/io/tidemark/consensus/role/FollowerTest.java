@@ -103,9 +103,6 @@ class FollowerTest {
     public void send(String to, Message.Control message) {}
 
     @Override
-    public void sendSpare(String to, Message.Bulk message) {}
-
-    @Override
     public void sendBulk(Route route, Message.Bulk message) {}
 
     @Override

@@ -28,8 +28,6 @@ public interface Environment {
 
   void sendBulk(Route route, Message.Bulk message);
 
-  void sendSpare(String to, Message.Bulk message);
-
   /** Delivers a question or its answer to a member, which may be this one, or drops it. */
   void send(String to, ReadIndex message);
 

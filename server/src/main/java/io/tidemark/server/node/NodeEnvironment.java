@@ -139,11 +139,6 @@ final class NodeEnvironment implements Environment, AutoCloseable {
   }
 
   @Override
-  public void sendSpare(String to, Message.Bulk message) {
-    lanes.sendSpare(to, message);
-  }
-
-  @Override
   public void sendBulk(Route route, Message.Bulk message) {
     lanes.sendBulk(route, message);
   }

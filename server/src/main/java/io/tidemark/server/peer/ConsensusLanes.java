@@ -34,22 +34,13 @@ public final class ConsensusLanes {
 
   /** Packs and encodes the message once, and starts it on its route. */
   public void sendBulk(Route route, Message.Bulk message) {
-    encode(route, message, frame -> passOn(route, frame));
-  }
-
-  /** See {@link Link#sendSpare}. */
-  public void sendSpare(String to, Message.Bulk message) {
-    encode(Route.direct(self, to), message, frame -> peers.sendSpare(to, frame));
-  }
-
-  private void encode(Route route, Message.Bulk message, Consumer<byte[]> sender) {
     long bytes = 0;
     long transactions = 0;
     for (LogEntry entry : message.entries()) {
       bytes += entry.payload().length;
       transactions += entry.count();
     }
-    peers.packer().pack(bytes, transactions, () -> sender.accept(frameOf(route, message)));
+    peers.packer().pack(bytes, transactions, () -> passOn(route, frameOf(route, message)));
   }
 
   private static byte[] frameOf(Route route, Message.Bulk message) {

@@ -67,7 +67,6 @@ final class Link {
   private final boolean far;
   private final Redundancy redundancy = new Redundancy();
   private volatile boolean up;
-  private volatile @Nullable Connection lastBulk;
   private @Nullable Connection theirLead;
   private Address address;
   private long ticks;
@@ -121,11 +120,7 @@ final class Link {
 
   /** The lane's connection that a message of this size leaves soonest on. */
   @Nullable Connection pick(Lane lane, int bytes) {
-    Connection picked = pick(lane, bytes, null);
-    if (lane == Lane.BULK) {
-      lastBulk = picked;
-    }
-    return picked;
+    return pick(lane, bytes, null);
   }
 
   /**
@@ -175,17 +170,6 @@ final class Link {
         far && redundancy.isTwiceWanted() ? pick(Lane.FORWARD, frame.length, first) : null;
     if (second != null) {
       second.send(frame);
-    }
-  }
-
-  /**
-   * Sends a second copy of the last bulk frame, if another stream can take it at once. One that
-   * shared a stream with the first, or queued, would lengthen waits (journal/lossy-links.md).
-   */
-  void sendSpare(byte[] frame) {
-    Connection other = pick(Lane.BULK, frame.length, lastBulk);
-    if (other != null && other.load(frame.length) <= 1) {
-      other.send(frame);
     }
   }
 

@@ -241,13 +241,6 @@ public final class Peers implements AutoCloseable {
     }
   }
 
-  void sendSpare(String peer, byte[] frame) {
-    Link link = links.get(peer);
-    if (link != null) {
-      link.sendSpare(frame);
-    }
-  }
-
   @Nullable Connection pick(String peer, Lane lane, int bytes) {
     Link link = links.get(peer);
     return link == null ? null : link.pick(lane, bytes);

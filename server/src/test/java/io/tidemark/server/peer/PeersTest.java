@@ -97,29 +97,6 @@ class PeersTest {
   }
 
   @Test
-  void aSpareCopyTakesAnotherStreamAndIsDroppedUnlessItCanLeaveAtOnce() throws Exception {
-    record Arrival(int stream, int bytes) {}
-    BlockingQueue<Arrival> arrivals = new LinkedBlockingQueue<>();
-    network
-        .start("b")
-        .lane(Lane.BULK)
-        .serve(
-            Topic.ENTRIES,
-            (from, frame) -> arrivals.add(new Arrival(from.stream(), frame.remaining())));
-    Peers a = network.start("a");
-    await("every stream is up", () -> a.connections("b", Lane.BULK).size() == Lane.BULK.streams());
-    byte[] small = PeerFrames.bytesOf(PeerFrames.allocate(Topic.ENTRIES, 10));
-
-    a.send("b", Lane.BULK, small);
-    a.sendSpare("b", small);
-    assertThat(arrivals.take().stream()).isNotEqualTo(arrivals.take().stream());
-
-    long sentBytes = a.traffic(Lane.BULK).sentBytes();
-    a.sendSpare("b", PeerFrames.bytesOf(PeerFrames.allocate(Topic.ENTRIES, 5 << 20)));
-    assertThat(a.traffic(Lane.BULK).sentBytes()).isEqualTo(sentBytes);
-  }
-
-  @Test
   void aStuckBulkLaneIsBoundedAndHoldsUpNoHeartbeat() throws Exception {
     var gate = new Semaphore(0);
     network

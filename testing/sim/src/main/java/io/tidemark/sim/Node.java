@@ -369,11 +369,6 @@ final class Node implements Core {
     }
 
     @Override
-    public void sendSpare(String to, Message.Bulk message) {
-      sendBulk(Route.direct(machine.name(), to), message);
-    }
-
-    @Override
     public void sendBulk(Route route, Message.Bulk message) {
       cluster.passOn(machine, route, message);
     }

@@ -201,49 +201,25 @@ class RelayTest {
   }
 
   @Test
-  void aVoterWithNoNeighbourGetsTwoCopiesWhileItsLinkLosesPackets() {
-    Figures calm = measure("lone voters, calm", THREE_FAR_APART, _ -> {});
+  void aVoterWithNoNeighbourGetsOneCopyAndALostPacketCostsOneRoundTrip() {
     Figures lossy =
-        measure("lone voters, 3% of messages stall", THREE_FAR_APART, afterLosses(0.03));
+        measure("lone voters, 1% of messages stall", THREE_FAR_APART, afterLosses(0.01));
 
-    assertThat(calm.copies()).isEqualTo(2);
-    assertThat(lossy.copies()).isBetween(2.9, 3.1);
+    assertThat(lossy.copies()).isLessThan(2.05);
     assertThat(lossy.median()).isLessThan(40 + 5);
-  }
-
-  @ParameterizedTest
-  @ValueSource(doubles = {0.01, 0.03})
-  void secondCopiesEndWhenTheLinkHasAQueue(double loss) {
-    Figures figures =
-        measure(
-            "lone voters, lossy and then slow",
-            THREE_FAR_APART,
-            afterLosses(loss).andThen(onLongLinks(link -> link.throttle(130_000))));
-
-    assertThat(figures.copies()).isLessThan(2.3);
+    assertThat(lossy.p99()).isLessThan(40 + 80 + 10);
   }
 
   @Test
-  @KnownIssue(
-      value = "Second copies slow a lossy link that is nearly full",
-      failsWith = "the median wait")
-  void secondCopiesDoNotSlowALinkThatIsNearlyFull() {
+  void aLossyLinkThatIsNearlyFullIsNotSlowedFurther() {
     Figures figures =
         measure(
             "lone voters, lossy and then slow",
             THREE_FAR_APART,
             afterLosses(0.01).andThen(onLongLinks(link -> link.throttle(130_000))));
 
+    assertThat(figures.copies()).isLessThan(2.3);
     assertThat(figures.median()).as("the median wait").isLessThan(40 + 10);
-  }
-
-  @Test
-  void secondCopiesShortenTheSlowestCommitsWhenLossesAreRare() {
-    Figures lossy =
-        measure("lone voters, 1% of messages stall", THREE_FAR_APART, afterLosses(0.01));
-
-    assertThat(lossy.copies()).isBetween(2.9, 3.1);
-    assertThat(lossy.p99()).isLessThan(40 + 45);
   }
 
   /** The links go on losing packets, and the leader has had time to notice. */
