@@ -11,7 +11,6 @@ import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -158,18 +157,14 @@ public final class Compression {
     ByteBuffer whole = ByteBuffer.wrap(packed);
     return isPlain(whole)
         ? Arrays.copyOfRange(packed, HEADER_BYTES, packed.length)
-        : expand(whole, maxBytes, byte[]::new).array();
+        : expand(whole, maxBytes);
   }
 
-  /**
-   * The same for the rest of a buffer on the heap. Plain bytes are not copied.
-   *
-   * @param arrays gives an array of at least so many bytes, to expand the others into
-   */
-  public static ByteBuffer unpack(ByteBuffer packed, int maxBytes, IntFunction<byte[]> arrays) {
+  /** The same for the rest of a buffer on the heap. Plain bytes are not copied. */
+  public static ByteBuffer unpack(ByteBuffer packed, int maxBytes) {
     return isPlain(packed)
         ? packed.position(packed.position() + HEADER_BYTES)
-        : expand(packed, maxBytes, arrays);
+        : ByteBuffer.wrap(expand(packed, maxBytes));
   }
 
   public static boolean isPlain(ByteBuffer packed) {
@@ -179,16 +174,15 @@ public final class Compression {
     return packed.getInt(packed.position()) == PLAIN;
   }
 
-  private static ByteBuffer expand(ByteBuffer packed, int maxBytes, IntFunction<byte[]> arrays) {
+  private static byte[] expand(ByteBuffer packed, int maxBytes) {
     int header = packed.getInt();
     if (header < -maxBytes || header > maxBytes) {
       throw new IllegalArgumentException("cannot unpack to " + Math.abs((long) header) + " bytes");
     }
-    int length = Math.abs(header);
-    byte[] plain = arrays.apply(length);
+    byte[] plain = new byte[Math.abs(header)];
     try {
-      if ((header < 0 ? fromZstd(packed, plain) : fromLz4(packed, plain)) == length) {
-        return ByteBuffer.wrap(plain, 0, length);
+      if ((header < 0 ? fromZstd(packed, plain) : fromLz4(packed, plain)) == plain.length) {
+        return plain;
       }
     } catch (ZstdException | LZ4Exception e) {
       throw new IllegalArgumentException("packed bytes are damaged", e);

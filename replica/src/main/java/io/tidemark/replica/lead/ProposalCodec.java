@@ -33,8 +33,7 @@ public final class ProposalCodec {
         .build();
   }
 
-  /** The result shares the message's bytes, until it tells their lender that it is done. */
-  public static Proposal decode(PeerProposal proposal, Runnable lender) {
+  public static Proposal decode(PeerProposal proposal) {
     return new Proposal(
         proposal.getTerm(),
         proposal.getBoot(),
@@ -43,7 +42,7 @@ public final class ProposalCodec {
         proposal.getConfirmed(),
         proposal.getUrgent(),
         proposal.getCount(),
-        new LentBytes(SharedBytes.of(proposal.getWrites()), lender),
+        SharedBytes.of(proposal.getWrites()),
         List.of());
   }
 

@@ -322,14 +322,9 @@ public final class WritePath {
     private int submitArrived(Waiting next) {
       Proposal proposal = next.proposal();
       var sender = new Arrived(next.proposalAnswers());
-      int keys =
-          sequencer.submitAll(
+      return sequencer.submitAll(
               new ProposedWrites<>(proposal.flat(), proposal.count(), next.arrivedMillis(), sender),
               preparer);
-      if (proposal.flat() instanceof LentBytes lent) {
-        lent.giveBack();
-      }
-      return keys;
     }
 
     /** Adds the runs of this node's own proposal, and returns how many keys they have. */

@@ -52,7 +52,7 @@ class ProposalDeduplicatorTest {
 
   private void confirm() {
     Proposal confirmation = Proposal.confirmation(1, 7, 1, lastLargeSerial);
-    deduplicator.admit(ProposalCodec.decode(ProposalCodec.encode(confirmation), () -> {}));
+    deduplicator.admit(ProposalCodec.decode(ProposalCodec.encode(confirmation)));
   }
 
   @Test

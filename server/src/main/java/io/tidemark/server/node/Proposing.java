@@ -82,7 +82,7 @@ final class Proposing implements Proposer.Host, AutoCloseable {
             number -> number < FIRST_EXECUTORS ? 0 : SPARE_NICENESS,
             this::execute,
             (_, failure) -> onFailure.accept(failure));
-    proposals = peers.openLending(Topic.PROPOSAL, PeerProposal.parser(), this::receive);
+    proposals = peers.open(Topic.PROPOSAL, PeerProposal.parser(), this::receive);
     answers = peers.open(Topic.SEQUENCED, PeerSequenced.parser(), (_, message) -> receive(message));
   }
 
@@ -127,8 +127,9 @@ final class Proposing implements Proposer.Host, AutoCloseable {
     }
   }
 
-  private void receive(String from, PeerProposal message, Runnable lender) {
-    core.propose(from, ProposalCodec.decode(message, lender));
+  private void receive(String from, PeerProposal message) {
+    Proposal proposal = ProposalCodec.decode(message);
+    core.propose(from, proposal);
   }
 
   /** Until the proposer has started, an answer can only be for an earlier process. */

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Makes frames, and finds them in one connection's bytes. A frame is a 4-byte length and that many
  * bytes, of which the first names the topic. An empty frame only keeps the connection alive.
  */
-@SuppressWarnings("ByteBufferBackingArray") // A frame begins an array of its own.
+@SuppressWarnings("ByteBufferBackingArray") // A frame fills an array of its own.
 final class PeerFrames {
   static final int LENGTH_BYTES = Integer.BYTES;
 
@@ -95,17 +95,11 @@ final class PeerFrames {
       }
       int frameBytes = length.clear().getInt(0);
       lane.requireFits(Integer.toUnsignedLong(frameBytes));
-      frame = lane == Lane.FORWARD ? spare(frameBytes) : allocate(frameBytes);
+      frame = allocate(frameBytes);
     }
     int count = Math.min(frame.remaining(), bytes.remaining());
     bytes.get(frame.array(), frame.position(), count);
     partial = frame.position(frame.position() + count).hasRemaining() ? frame : null;
     return partial == null ? frame.position(LENGTH_BYTES) : null;
-  }
-
-  /** Nobody passes such a frame on, so it need not fill its array. */
-  private static ByteBuffer spare(int bytes) {
-    byte[] array = SpareArrays.SHARED.take(LENGTH_BYTES + bytes);
-    return ByteBuffer.wrap(array, 0, LENGTH_BYTES + bytes).putInt(bytes);
   }
 }

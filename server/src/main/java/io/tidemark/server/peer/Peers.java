@@ -110,7 +110,7 @@ public final class Peers implements AutoCloseable {
   public <M extends MessageLite> Messages<M> open(
       Topic topic, Parser<M> parser, BiConsumer<String, M> receiver) {
     if (topic.lane() == Lane.FORWARD) {
-      return openLending(topic, parser, (peer, message, _) -> receiver.accept(peer, message));
+      return openForward(topic, parser, receiver);
     }
     lane(topic.lane())
         .serve(
@@ -120,15 +120,8 @@ public final class Peers implements AutoCloseable {
     return (peer, message) -> send(peer, topic.lane(), PeerFrames.of(topic, message));
   }
 
-  /** Takes a message whose bytes are lent. */
-  public interface Borrower<M> {
-    /** It may run {@code lender} once, when nothing points into the message's bytes any more. */
-    void receive(String peer, M message, Runnable lender);
-  }
-
-  /** The same for a topic of {@link Lane#FORWARD}, whose messages need make no garbage. */
-  public <M extends MessageLite> Messages<M> openLending(
-      Topic topic, Parser<M> parser, Borrower<M> borrower) {
+  private <M extends MessageLite> Messages<M> openForward(
+      Topic topic, Parser<M> parser, BiConsumer<String, M> receiver) {
     lane(Lane.FORWARD)
         .serve(
             topic,
@@ -138,7 +131,11 @@ public final class Peers implements AutoCloseable {
                 packer.unpack(
                     connection,
                     Compression.isPlain(frame) ? 0 : frame.remaining(),
-                    () -> lend(connection.peer(), frame, parser, borrower));
+                    () -> {
+                      ByteBuffer message =
+                          Compression.unpack(frame, Lane.FORWARD.maxMessageBytes());
+                      receiver.accept(connection.peer(), PeerFrames.parse(parser, message));
+                    });
               }
             });
     return (peer, message) -> {
@@ -147,19 +144,6 @@ public final class Peers implements AutoCloseable {
         link.forward(topic, message);
       }
     };
-  }
-
-  @SuppressWarnings("ByteBufferBackingArray") // Each buffer has an array of its own.
-  private static <M> void lend(
-      String peer, ByteBuffer frame, Parser<M> parser, Borrower<M> borrower) throws IOException {
-    SpareArrays spares = SpareArrays.SHARED;
-    boolean isPlain = Compression.isPlain(frame);
-    ByteBuffer message = Compression.unpack(frame, Lane.FORWARD.maxMessageBytes(), spares::take);
-    if (!isPlain) {
-      spares.giveBack(frame.array());
-    }
-    byte[] lent = message.array();
-    borrower.receive(peer, PeerFrames.parse(parser, message), () -> spares.giveBack(lent));
   }
 
   /** Opens a topic for requests with one reply each, in both directions. */

@@ -207,38 +207,6 @@ class PeersTest {
   }
 
   @Test
-  void aLentMessageKeepsItsBytesWhileTheArraysOfOthersAreUsedAgain() throws Exception {
-    BlockingQueue<BytesValue> heard = new LinkedBlockingQueue<>();
-    Peers.Borrower<BytesValue> keepingSome =
-        (_, body, lender) -> {
-          if (body.getValue().byteAt(0) % 3 == 0) {
-            heard.add(body);
-          } else {
-            heard.add(BytesValue.of(ByteString.copyFrom(body.getValue().toByteArray())));
-            lender.run();
-          }
-        };
-    var _ = network.start("b").openLending(Topic.PROPOSAL, BytesValue.parser(), keepingSome);
-    Peers a = network.start("a");
-    var proposals = a.open(Topic.PROPOSAL, BytesValue.parser(), (_, _) -> {});
-    awaitLink(a, "b", Lane.FORWARD);
-    List<BytesValue> sent = new ArrayList<>();
-
-    for (int i = 1; i <= 60; i++) {
-      // The larger ones are packed, into frames that are lent too.
-      byte[] body = new byte[(i % 2 == 0 ? 5000 : 200_000) + i];
-      byte[] start = new byte[4500];
-      new Random(i).nextBytes(start);
-      System.arraycopy(start, 0, body, 0, start.length);
-      sent.add(BytesValue.of(ByteString.copyFrom(body)));
-      proposals.send("b", sent.getLast());
-    }
-
-    await("all have arrived", () -> heard.size() == sent.size());
-    assertThat(heard).containsExactlyInAnyOrderElementsOf(sent);
-  }
-
-  @Test
   void bothEndsKeepEveryIdleStreamAlive() throws Exception {
     NodeConfig configOfB = network.config("b");
     network.start(configOfB).openConsensus(_ -> {});

@@ -1,6 +1,5 @@
 package io.tidemark.sim;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.tidemark.consensus.message.Message;
 import io.tidemark.log.LogEntry;
 import io.tidemark.replica.lead.Proposal;
@@ -10,9 +9,7 @@ import io.tidemark.replica.message.ReadIndex;
 import io.tidemark.replica.message.Sequenced;
 import io.tidemark.server.peer.MessageCodec;
 import io.tidemark.store.app.HeldVersions;
-import io.tidemark.wire.v1.PeerProposal;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -185,29 +182,21 @@ final class Network {
 
   void send(Machine from, Machine to, Proposal message) {
     world.trace(from, world.tracing() ? "-> " + to + " " + message : "");
-    boolean isEncoded = world.chance(0.1);
+    Proposal sent =
+        world.chance(0.1) ? ProposalCodec.decode(ProposalCodec.encode(message)) : message;
     Link link = link(from, to);
     link.proposalsFreeAt =
         Math.max(link.proposalsFreeAt, world.now())
-            + link.nanosPerProposedByte * message.flat().length();
+            + link.nanosPerProposedByte * sent.flat().length();
     carry(
         link,
         link.proposalsFreeAt - world.now(),
         () -> {
           Node node = to.node();
           if (node != null) {
-            node.now(() -> node.receive(from.name(), isEncoded ? overTheWire(message) : message));
+            node.now(() -> node.receive(from.name(), sent));
           }
         });
-  }
-
-  /** In an array that is overwritten as soon as the leader gives it back. */
-  private static Proposal overTheWire(Proposal message) {
-    PeerProposal encoded = ProposalCodec.encode(message);
-    byte[] lent = encoded.getWrites().toByteArray();
-    return ProposalCodec.decode(
-        encoded.toBuilder().setWrites(UnsafeByteOperations.unsafeWrap(lent)).build(),
-        () -> Arrays.fill(lent, (byte) 1));
   }
 
   void send(Machine from, Machine to, Sequenced message) {

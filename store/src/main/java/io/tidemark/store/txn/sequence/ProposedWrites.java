@@ -9,8 +9,7 @@ import io.tidemark.store.txn.Result;
  * Another node's writes, as they crossed the link.
  *
  * @param flat {@code count} writes in the encoding of {@link
- *     io.tidemark.store.txn.execute.WriteCodec}. The sequencer never changes them, and has copied
- *     all that it needs of them when it returns
+ *     io.tidemark.store.txn.execute.WriteCodec}. The sequencer never changes them
  * @param arrivedMillis this node's wall clock when they came
  * @param <T> the token of a write that has to wait, or does not end as it was proposed
  */
