@@ -66,18 +66,16 @@ public final class Compression {
   }
 
   /**
-   * For bytes that cross one link and are not stored. Time counts over size, unless they are many
-   * and the link is far.
+   * For bytes that cross one link and are not stored. If they are few, time counts over size.
    *
    * @param writer writes so many bytes at the start of the array that it is lent
    * @param headroom how many bytes the result leaves free before the packed ones
    */
-  public static byte[] packMessage(
-      int length, Consumer<byte[]> writer, int headroom, boolean isFar) {
+  public static byte[] packMessage(int length, Consumer<byte[]> writer, int headroom) {
     try (Packer packer = Packer.borrow()) {
       byte[] plain = packer.input.withRoom(length);
       writer.accept(plain);
-      int level = isFar && length >= LEAST_WORTH_CODING ? THOROUGH : QUICK;
+      int level = length < LEAST_WORTH_CODING ? QUICK : THOROUGH;
       return packer.pack(plain, length, level, MESSAGE_MATCH, headroom);
     }
   }

@@ -30,7 +30,7 @@ class CompressionTest {
 
     byte[] message =
         Compression.packMessage(
-            TEXT.length, lent -> System.arraycopy(TEXT, 0, lent, 0, TEXT.length), 0, false);
+            TEXT.length, lent -> System.arraycopy(TEXT, 0, lent, 0, TEXT.length), 0);
 
     assertThat(message.length).isLessThan(TEXT.length / 10);
     assertThat(Compression.unpack(message, TEXT.length)).isEqualTo(TEXT);

@@ -147,7 +147,7 @@ public final class WritePath {
       }
       if (able) {
         long decisions = term.decisions;
-        term.sequence(leased, nowNanos);
+        term.sequence(nowNanos);
         if (!leased && term.decisions > decisions) {
           term.held.onUnleasedDecision(consensus.beginRead(), last.seqno() + 1);
         }
@@ -178,7 +178,7 @@ public final class WritePath {
 
   /** How long the core may sleep. Each proposal that arrives may shorten that. */
   public long idleNanos(long nowNanos) {
-    if (able && term != null && (term.tellsFirst || term.sequencer.hasWork())) {
+    if (able && term != null && term.sequencer.hasWork()) {
       return 0;
     }
     if (!able || term == null) {
@@ -234,10 +234,6 @@ public final class WritePath {
     private long committedSeqno;
     private boolean closed;
     private boolean wasCutShort;
-
-    /** Whether this step only tells the watermark, and leaves an entry that is due to the next. */
-    private boolean tellsFirst;
-
     private int waitingWrites;
     private final EntryPacer pacer = new EntryPacer();
     private final StageTimer stages = new StageTimer();
@@ -269,17 +265,10 @@ public final class WritePath {
       }
     }
 
-    void sequence(boolean leased, long nowNanos) {
-      boolean toldFirst = tellsFirst;
-      tellsFirst = false;
+    void sequence(long nowNanos) {
       stages.onWaiting(waiting.size(), nowNanos);
       // A rerun holds keys that others wait for, so it does not wait for a sync.
       if (nowNanos < nextEntryNanos() && returned.isEmpty() && !sequencer.hasWork()) {
-        return;
-      }
-      // Telling takes a fraction of an entry's time. Without a lease, no step can be counted on.
-      tellsFirst = leased && !toldFirst && !waiting.isEmpty() && hasUntoldCommit();
-      if (tellsFirst) {
         return;
       }
       resumeReturned();
@@ -303,11 +292,6 @@ public final class WritePath {
         pacer.onEntry(writes, nowNanos);
         stages.onSequenced(log.last().seqno(), nowNanos);
       }
-    }
-
-    private boolean hasUntoldCommit() {
-      TxId committed = consensus.committed();
-      return committed.term() == number && committed.seqno() > committedSeqno;
     }
 
     long nextEntryNanos() {

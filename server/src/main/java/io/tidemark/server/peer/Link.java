@@ -164,7 +164,7 @@ final class Link {
     int plainBytes = MOST_PLAIN_PACKETS * first.packetBytes();
     byte[] frame =
         redundancy.frameOf(
-            topic, message, far ? Math.min(plainBytes, MOST_PLAIN_FAR_BYTES) : plainBytes, far);
+            topic, message, far ? Math.min(plainBytes, MOST_PLAIN_FAR_BYTES) : plainBytes);
     first.send(frame);
     Connection second =
         far && redundancy.isTwiceWanted() ? pick(Lane.FORWARD, frame.length, first) : null;

@@ -21,7 +21,7 @@ final class Redundancy {
   private long process;
 
   /** Numbers a message, and compresses it if it is longer than {@code mostPlainBytes}. */
-  byte[] frameOf(Topic topic, MessageLite message, int mostPlainBytes, boolean isFar) {
+  byte[] frameOf(Topic topic, MessageLite message, int mostPlainBytes) {
     int bytes = message.getSerializedSize();
     if (bytes <= mostPlainBytes) {
       ByteBuffer frame =
@@ -32,8 +32,7 @@ final class Redundancy {
         Compression.packMessage(
             bytes,
             plain -> PeerFrames.fill(ByteBuffer.wrap(plain), message),
-            PeerFrames.HEADER_BYTES + HEADER_BYTES,
-            isFar);
+            PeerFrames.HEADER_BYTES + HEADER_BYTES);
     return PeerFrames.bytesOf(number(PeerFrames.begin(topic, frame)));
   }
 

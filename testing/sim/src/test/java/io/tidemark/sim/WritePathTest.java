@@ -314,27 +314,6 @@ class WritePathTest {
   }
 
   @Test
-  void aLeaderTellsACommitBeforeItSequencesTheWritesThatCameWithIt() {
-    var s = new Scenario(3);
-    Machine follower = follower(s);
-    commit(s, write(s, follower, 1, false, Kind.PLAIN));
-    Node leader = s.leader().running();
-    long before = leader.replicaStatus().applied().seqno();
-    var attempts = new ArrayList<>(write(s, follower, 1, false, Kind.PLAIN));
-    s.await("an entry", () -> leader.replicaStatus().applied().seqno() > before);
-    leader.pause();
-    attempts.addAll(write(s, follower, 1, false, Kind.PLAIN));
-    s.run(ofMillis(100));
-    leader.resume();
-
-    s.await("its commit", () -> leader.replicaStatus().committed().seqno() > before);
-    assertThat(leader.replicaStatus().applied()).isEqualTo(leader.replicaStatus().committed());
-    assertThat(s.await("the next", () -> leader.replicaStatus().applied().seqno() > before + 1))
-        .isLessThan(Duration.ofNanos(World.MS / 10));
-    commit(s, attempts);
-  }
-
-  @Test
   void aLoneWriteIsProposedAtOnceAndAStreamOfThemSharesSpacedProposals() {
     var s = new Scenario(3);
     Machine follower = follower(s);
