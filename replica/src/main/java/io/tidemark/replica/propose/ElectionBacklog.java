@@ -20,6 +20,9 @@ final class ElectionBacklog {
   /** Writes that the last leader left unanswered return to the queue only after a while. */
   private static final long SHORTEST_NANOS = 500_000_000;
 
+  /** An executor that has emptied the queue gives back what it has not run within this time. */
+  private static final long RETURN_NANOS = 50_000_000;
+
   /** A node whose oldest write has waited this long uses all of its credit. */
   private static final double URGENT_NANOS = 900_000_000;
 
@@ -38,6 +41,7 @@ final class ElectionBacklog {
   private long lastFullNanos = Long.MIN_VALUE / 2;
   private volatile boolean drawsIn;
   private long waitedNanos;
+  private long stoodNanos = Long.MIN_VALUE / 2;
   private boolean hasHadLeader;
   private long electedNanos = Long.MIN_VALUE / 2;
   private boolean on;
@@ -91,7 +95,8 @@ final class ElectionBacklog {
     boolean isLost = !contact.hasLeader() || contact.isSilentFor(SILENCE_NANOS);
     long sinceNanos = contact.nowNanos() - electedNanos;
     waitedNanos = on ? queue.longestWaitNanos(contact.nowNanos()) : 0;
-    boolean stands = waitedNanos > WriteQueue.LATE_NANOS;
+    stoodNanos = waitedNanos > WriteQueue.LATE_NANOS ? contact.nowNanos() : stoodNanos;
+    boolean stands = contact.nowNanos() - stoodNanos < RETURN_NANOS;
     boolean goesOn = on && sinceNanos < (stands ? LONGEST_NANOS : SHORTEST_NANOS);
     set(isLost || goesOn, contact.nowNanos());
   }

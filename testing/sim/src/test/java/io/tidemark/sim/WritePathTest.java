@@ -219,9 +219,10 @@ class WritePathTest {
     assertThat(small.getFirst().id()).isGreaterThan(large.get(2000).id());
   }
 
-  @Test
-  void aNodeThatWorksOffAnElectionsBacklogDoesNotCallItselfFull() {
-    var s = new Scenario(3);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void aNodeThatWorksOffAnElectionsBacklogDoesNotCallItselfFull(long seed) {
+    var s = new Scenario(Profile.reference(3), seed);
     Machine lost = s.leader();
     Machine survivor = follower(s);
     survivor.slowRuns(World.MS);
