@@ -2,7 +2,7 @@
 
 **Decided:** nothing was removed. Five changes show no gain on whole nodes, and are named below.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** [Deleting what showed no gain](deleting-unproved-gains.md), for the decision.
 
 ## The problem
 
