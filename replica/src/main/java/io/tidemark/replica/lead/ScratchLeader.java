@@ -134,8 +134,7 @@ final class ScratchLeader implements Sequencer.Output<Slot> {
 
   private Answers admit(ByteSlice flat, int count) {
     var proposal = new Proposal(head.term(), 0, ++proposals, 1, 0, false, count, flat, List.of());
-    return requireNonNull(
-        proposer.admit(ProposalCodec.decode(ProposalCodec.encode(proposal))));
+    return requireNonNull(proposer.admit(ProposalCodec.decode(ProposalCodec.encode(proposal))));
   }
 
   @Override

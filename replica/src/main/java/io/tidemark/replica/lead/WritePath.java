@@ -307,8 +307,8 @@ public final class WritePath {
       Proposal proposal = next.proposal();
       var sender = new Arrived(next.proposalAnswers());
       return sequencer.submitAll(
-              new ProposedWrites<>(proposal.flat(), proposal.count(), next.arrivedMillis(), sender),
-              preparer);
+          new ProposedWrites<>(proposal.flat(), proposal.count(), next.arrivedMillis(), sender),
+          preparer);
     }
 
     /** Adds the runs of this node's own proposal, and returns how many keys they have. */

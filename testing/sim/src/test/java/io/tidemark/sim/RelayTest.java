@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.message.Message;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
