@@ -1265,7 +1265,7 @@ components:
       in: header
       description: >-
         The request ID, without quotes. Sent twice under one ID, a write takes effect once.
-        Use only ASCII and no question mark. A generated client may send one for any other letter, so HTTP/1.1 refuses it.
+        Use only ASCII and no question mark. A generated client may send one for any other letter, so it is refused.
       schema: {type: string, minLength: 1, maxLength: 128, pattern: "^[ ->@-~]+$"}
     FirstAttempt:
       name: Tidemark-First-Attempt-Ms

@@ -32,6 +32,8 @@ Carrying the ID in the query, which generators encode properly, would not help t
 
 A program that speaks only HTTP/1.1 must drop question marks from its new IDs. A new ID whose text is not ASCII costs one more look-up, and is refused if its twin with question marks has run.
 
+The exception for HTTP/2 was a mistake, and [has gone](gateway-merges-two-request-ids.md).
+
 ## The tests
 
-`GeneratedClientIT.aRequestIdThatItsHttpClientCannotSendIsRefusedOrFound`, which was a known issue, `aQuestionMarkIsTakenAtItsWordOverHttp2AndInAUrl`, and `ResendsTest.aRequestThatRanInAnEarlierSpellingDoesNotRunInThePresentOne`.
+`GeneratedClientIT.aRequestIdThatItsHttpClientCannotSendIsRefusedOrFound`, which was a known issue, `aQuestionMarkIsRefusedInAHeaderAndTakenAtItsWordInAUrl`, and `ResendsTest.aRequestThatRanInAnEarlierSpellingDoesNotRunInThePresentOne`.

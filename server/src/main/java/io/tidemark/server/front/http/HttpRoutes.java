@@ -190,6 +190,7 @@ final class HttpRoutes {
                       .withUpperCase()
                       .formatHex(requestId.toByteArray())));
     }
+    RequestIdHeader.refuseQuestionMarks(Wire.bytes(requestId));
     return WriteRequest.newBuilder()
         .setWait(target.choice("wait", WAITS, Wait.WAIT_COMMITTED))
         .setRequestId(requestId)

@@ -14,7 +14,6 @@ import com.linecorp.armeria.common.MediaType;
 import com.linecorp.armeria.common.RequestHeaders;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.tidemark.api.Json;
-import io.tidemark.server.front.request.RequestIdHeader;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.EventPage;
 import io.tidemark.wire.v1.Reply;
@@ -43,11 +42,6 @@ public final class JsonRequest {
     target = new Target(context.rawPath());
     quotesNumbers = NumbersAsStrings.areAskedFor(context.path(), target);
     message = HttpRoutes.parse(target, headers, body);
-    if (!context.sessionProtocol().isMultiplex()
-        && message instanceof Request request
-        && !request.getWrite().getCancel()) {
-      RequestIdHeader.refuseQuestionMarks(Wire.bytes(request.getWrite().getRequestId()));
-    }
   }
 
   /**

@@ -31,13 +31,13 @@ public final class RequestIdHeader {
   }
 
   /**
-   * For a header that came over HTTP/1.1. The JDK's client, and so a generated one, sends each
-   * letter that is not ASCII as a question mark there. So not even a duplicate can be trusted.
+   * HTTP clients send a question mark for a letter that they cannot encode in a header: the JDK's
+   * over HTTP/1.1, and Netty's over HTTP/2 too. So not even a duplicate can be trusted.
    */
   public static void refuseQuestionMarks(Bytes requestId) {
     if (requestId.asUtf8().contains("?")) {
       throw TidemarkException.badRequest(
-          "over HTTP/1.1 an Idempotency-Key cannot have a question mark, since some clients send one for any letter that is not ASCII. If this is a resend, first look at /v1/request/"
+          "an Idempotency-Key cannot have a question mark, since some clients send one for any letter that is not ASCII. If this is a resend, first look at /v1/request/"
               + UrlEscapers.urlPathSegmentEscaper().escape(requestId.asUtf8()));
     }
   }

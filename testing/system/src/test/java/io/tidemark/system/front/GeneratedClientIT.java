@@ -76,7 +76,7 @@ class GeneratedClientIT {
   }
 
   @Test
-  void aQuestionMarkIsTakenAtItsWordOverHttp2AndInAUrl(Rig rig) throws Exception {
+  void aQuestionMarkIsRefusedInAHeaderAndTakenAtItsWordInAUrl(Rig rig) throws Exception {
     var url = rig.cluster.file().node(rig.leader()).url();
     var none = HttpRequest.BodyPublishers.noBody();
     var put =
@@ -96,9 +96,9 @@ class GeneratedClientIT {
       }
     }
 
-    assertThat(answers.get(0)).contains("Committed");
+    assertThat(answers.get(0)).contains("BAD_REQUEST", "/v1/request/why%3F");
     assertThat(answers.get(1)).contains("BAD_REQUEST", "/v1/request/why%3F");
-    assertThat(answers.get(2)).contains("Committed").doesNotContain("cancelled");
+    assertThat(answers.get(2)).contains("Committed", "cancelled");
   }
 
   @Test
