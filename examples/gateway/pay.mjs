@@ -26,6 +26,9 @@ import { parseArgs } from "node:util";
 const PATIENCE_MS = 120_000;
 const LISTS_IN_FLIGHT = 16;
 
+/** Books may have their balance as a number, which JSON.parse would round. */
+const BARE_BALANCE = /("balance": *)(-?\d+)/;
+
 class Gateway {
   /** @param {string} port @param {string} token */
   constructor(port, token) {
@@ -200,11 +203,11 @@ async function* follow(gateway, books, file, until) {
 async function run(gateway, account, file) {
   if (!existsSync(file)) store(await gateway.balance(account), file);
   /** @type {Books} */
-  const books = JSON.parse(readFileSync(file, "utf8"));
+  const books = JSON.parse(readFileSync(file, "utf8").replace(BARE_BALANCE, '$1"$2"'));
   if (books.account !== account) throw new Error(`${file} has the books of ${books.account}`);
 
   // An earlier run may have booked some of these transfers. Each other must be heard of once.
-  /** @type {Map<string, number>} */
+  /** @type {Map<string, {txid: string, times: number}>} */
   const due = new Map();
   let refused = 0;
   for await (const answered of payAll(gateway, process.stdin)) {
@@ -215,28 +218,32 @@ async function run(gateway, account, file) {
         call.fields.procedure === "ledger.transfer" &&
         isAfter(result.txid, books.cursor)
       ) {
-        due.set(call.fields.request_id, result.declined ? 0 : 1);
+        due.set(call.fields.request_id, { txid: result.txid, times: result.declined ? 0 : 1 });
       }
     }
   }
 
   const ledger = await gateway.balance(account);
-  const bank = account.split("/")[0];
+  // Other senders may use the same IDs, and under a grant ours is not the account's bank.
+  let us = "";
   /** @type {Map<string, number>} */
   const heard = new Map();
   for await (const events of follow(gateway, books, file, ledger.cursor)) {
-    for (const event of events.filter((each) => each.type === "payment" && each.sender === bank)) {
-      heard.set(event.request_id, (heard.get(event.request_id) ?? 0) + 1);
+    for (const { type, sender, request_id: name, txid } of events) {
+      if (type !== "payment" || !due.has(name)) continue;
+      heard.set(`${sender}/${name}`, (heard.get(`${sender}/${name}`) ?? 0) + 1);
+      if (txid === due.get(name)?.txid) us = sender;
     }
   }
+  const timesPaid = (/** @type {string} */ name) => heard.get(`${us}/${name}`) ?? 0;
   const found = [...due]
-    .filter(([name, times]) => (heard.get(name) ?? 0) !== times)
-    .map(([name]) => `${name} paid ${heard.get(name) ?? 0} times`);
+    .filter(([name, { times }]) => timesPaid(name) !== times)
+    .map(([name]) => `${name} paid ${timesPaid(name)} times`);
   if (books.balance !== ledger.balance)
     found.push(`the events lead to ${books.balance}, not to ${ledger.balance}`);
   if (refused) found.push(`${refused} calls were refused; look up their request IDs`);
   if (found.length) throw new Error(found.join("\n"));
-  const paid = [...due.values()].reduce((sum, times) => sum + times, 0);
+  const paid = [...due.values()].reduce((sum, { times }) => sum + times, 0);
   console.log(`reconciled ${paid} payments; the balance is ${books.balance}`);
 }
 

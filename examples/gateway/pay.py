@@ -8,6 +8,7 @@ After a crash, run it again on the same input. It needs only Python's standard l
 """
 
 import argparse
+import codecs
 import http.client
 import io
 import json
@@ -98,14 +99,16 @@ def describe(call: Call, result: Json) -> str:
 
 def lists_of_calls(source: io.BufferedReader) -> Iterator[list[Call]]:
     """Each has whatever lines have come, so that none waits for a list to fill."""
+    mark = codecs.BOM_UTF8
     while text := source.read1(LIST_BYTES):
         text += b"" if text.endswith(b"\n") else source.readline()
-        yield [parse(line) for line in text.split(b"\n") if line.strip()]
+        yield [parse(line) for line in text.removeprefix(mark).split(b"\n") if line.strip()]
+        mark = b""
 
 
 def parse(line: bytes) -> Call:
     try:
-        fields = json.loads(line)
+        fields = json.loads(line.decode())
     except ValueError:
         fields = None
     if not isinstance(fields, dict) or not isinstance(fields.get("request_id"), str):
@@ -141,7 +144,7 @@ def store(books: Json, file: Path) -> None:
     """The cursor and the balance change in one step, so a crash books no event twice."""
     draft = file.with_name(file.name + ".new")
     with draft.open("w") as out:
-        json.dump(books, out)
+        json.dump(books | {"balance": str(books["balance"])}, out)  # As pay.mjs keeps it.
         out.flush()
         os.fsync(out.fileno())
     draft.replace(file)
@@ -163,25 +166,30 @@ def run(gateway: Gateway, account: str, file: Path, source: io.BufferedReader) -
     if not file.exists():
         store(gateway.balance(account), file)
     books = json.loads(file.read_text())
+    books["balance"] = int(books["balance"])
     if books["account"] != account:
         sys.exit(f"{file} has the books of {books['account']}")
 
     # An earlier run may have booked some of these transfers. Each other must be heard of once.
-    booked, due, refused = place(books["cursor"]), {}, 0
+    booked, due, txids, refused = place(books["cursor"]), {}, {}, 0
     for call, result in pay_all(gateway, source):
         if "error" in result:
             refused += 1
         elif call.fields["procedure"] == "ledger.transfer" and place(result["txid"]) > booked:
             due[call.fields["request_id"]] = 0 if result["declined"] else 1
+            txids[call.fields["request_id"]] = result["txid"]
 
     ledger = gateway.balance(account)
-    bank = account.split("/")[0]
-    heard = Counter(
-        event.get("request_id")
-        for event in follow(gateway, books, file, ledger["cursor"])
-        if event["type"] == "payment" and event["sender"] == bank
-    )
-    found = [f"{name} paid {heard[name]} times" for name, n in due.items() if heard[name] != n]
+    # Other senders may use the same IDs, and under a grant ours is not the account's bank.
+    heard: Counter[tuple[str, str]] = Counter()
+    us = ""
+    for event in follow(gateway, books, file, ledger["cursor"]):
+        if event["type"] == "payment" and event.get("request_id") in due:
+            heard[event["sender"], event["request_id"]] += 1
+            us = event["sender"] if event["txid"] == txids[event["request_id"]] else us
+    found = [
+        f"{name} paid {heard[us, name]} times" for name, n in due.items() if heard[us, name] != n
+    ]
     if books["balance"] != ledger["balance"]:
         found.append(f"the events lead to {books['balance']}, not to {ledger['balance']}")
     if refused:
