@@ -147,6 +147,17 @@ public final class KeptHeads {
                     && id.seqno() >= (head.termStart() > 0 ? head.termStart() : head.id().seqno()));
   }
 
+  /** Whether the ID's term began at a later sequence number, so that it was never issued. */
+  boolean showsTermBeganAfter(TxId id) {
+    return heads.stream()
+        .map(CarriedHead::head)
+        .anyMatch(
+            head ->
+                isInUse(head.epoch())
+                    && head.id().term() == id.term()
+                    && id.seqno() < head.termStart());
+  }
+
   boolean isInUse(Epoch epoch) {
     return !epochs.isEmpty() && last(epochs).equals(epoch);
   }

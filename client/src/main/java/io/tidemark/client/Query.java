@@ -20,6 +20,12 @@ class Query<T> extends Operation<T> {
     return request;
   }
 
+  /** A signed head is to reach all that the client has been told is Committed. */
+  @Override
+  boolean showsHeadsFirst() {
+    return request.hasHead();
+  }
+
   @Override
   T result(Reply reply, Link from) {
     return result.apply(reply, from);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** A read in a view. It includes the client's own writes, or says that one is lost. */
 final class ReadOperation<T> extends Operation<T> {
   private final ReadOptions options;
+  private final Dispatcher dispatcher;
   private final OwnWrites ownWrites;
   private final Function<ReadOptions, Request.Builder> request;
   private final Function<Reply, T> result;
@@ -32,12 +33,13 @@ final class ReadOperation<T> extends Operation<T> {
       Route route,
       int bytes,
       ReadOptions options,
-      OwnWrites ownWrites,
+      Dispatcher dispatcher,
       Function<ReadOptions, Request.Builder> request,
       Function<Reply, T> result) {
     super(route, bytes);
     this.options = options;
-    this.ownWrites = ownWrites;
+    this.dispatcher = dispatcher;
+    this.ownWrites = dispatcher.ownWrites();
     this.request = request;
     this.result = result;
   }
@@ -59,10 +61,13 @@ final class ReadOperation<T> extends Operation<T> {
       return request.apply(options).setDespiteHeads(waitsForNothing());
     }
     needed = isCurrent() ? ownWrites.newest() : ownWrites.newestCommitted();
-    // Only within one term does an ID stand for those before it.
+    // An ID stands for those before it only within one term, and only from that term's start.
     TxId named = Wire.txId(options.getAfter());
     boolean covered =
-        !options.hasAfter() || (named.term() == needed.term() && named.seqno() < needed.seqno());
+        !options.hasAfter()
+            || (named.term() == needed.term()
+                && named.seqno() < needed.seqno()
+                && !dispatcher.heads().showsTermBeganAfter(named));
     TxId after = covered ? needed : named;
     asked = asked == null || asked.equals(after) ? after : TxId.ZERO;
     return request.apply(options.toBuilder().setAfter(Wire.version(after)).build());

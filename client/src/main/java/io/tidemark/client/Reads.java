@@ -184,14 +184,17 @@ final class Reads {
       Function<Reply, T> result) {
     return dispatcher.submit(
         new ReadOperation<>(
-            route.get(), bytes, view.options(), dispatcher.ownWrites(), request, result),
+            route.get(), bytes, view.options(), dispatcher, request, result),
         timeout.get());
   }
 
   private Reply ask(Request.Builder request) {
-    return dispatcher.await(
-        dispatcher.submit(
-            new Query<>(route.get(), request, (reply, from) -> reply), timeout.get()));
+    return dispatcher.await(askAsync(request));
+  }
+
+  CompletableFuture<Reply> askAsync(Request.Builder request) {
+    return dispatcher.submit(
+        new Query<>(route.get(), request, (reply, from) -> reply), timeout.get());
   }
 
   private static Read<List<Optional<Row>>> rows(List<TableKey> keys, GetReply reply) {

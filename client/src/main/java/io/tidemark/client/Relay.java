@@ -3,12 +3,14 @@ package io.tidemark.client;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.EventPage;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.Status;
+import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.WriteReply;
 import java.time.Duration;
 import java.util.List;
@@ -85,8 +87,15 @@ public final class Relay {
           ask(
               request,
               reply -> Watch.learn(Wire.txId(request.getTx().getTxid()), reply, false, dispatcher));
-      case TABLES, HISTORY, RECEIPT, RECEIPT_POLICY, TREE, HEAD, STATUS ->
-          ask(request, reply -> {});
+      case TABLES ->
+          request.getTables().hasAt()
+              ? ask(request, reply -> {})
+              : askAsOf(View.LINEARIZABLE, request, (to, at) -> to.getTablesBuilder().setAt(at));
+      case HISTORY ->
+          request.getHistory().hasAt()
+              ? ask(request, reply -> {})
+              : askAsOf(View.COMMITTED, request, (to, at) -> to.getHistoryBuilder().setAt(at));
+      case HEAD, RECEIPT, RECEIPT_POLICY, TREE, STATUS -> ask(request, reply -> {});
       default ->
           throw new TidemarkException(
               ErrorCode.NOT_FOUND,
@@ -103,14 +112,33 @@ public final class Relay {
           setOptions.accept(changed, options);
           return changed;
         };
+    // To the client, "after 0.0" means "without my writes", which over HTTP it does not.
+    ReadOptions options =
+        Wire.txId(asked.getAfter()).equals(TxId.ZERO)
+            ? asked.toBuilder().clearAfter().build()
+            : asked;
     return dispatcher.submit(
         new ReadOperation<>(
             Route.NEARBY,
             request.getSerializedSize(),
-            asked,
-            dispatcher.ownWrites(),
+            options,
+            dispatcher,
             attempt,
             Function.identity()));
+  }
+
+  /** For a read that can name a version but no view, and so could not wait for own writes. */
+  private CompletableFuture<Reply> askAsOf(
+      View view, Request request, BiConsumer<Request.Builder, Version> setVersion) {
+    Reads reads = new Reads(dispatcher, () -> Route.NEARBY, dispatcher.countdown());
+    return reads
+        .getAll(List.of(), view)
+        .thenCompose(
+            read -> {
+              Request.Builder at = request.toBuilder();
+              setVersion.accept(at, Wire.version(read.asOf()));
+              return reads.askAsync(at);
+            });
   }
 
   private CompletableFuture<Reply> ask(Request request, Consumer<Reply> learn) {

@@ -295,15 +295,10 @@ public final class TidemarkClient implements AutoCloseable {
    */
   public CompletableFuture<SignedHead> signedHeadAsync(Duration timeout) {
     return dispatcher.submit(
-        new Query<SignedHead>(
+        new Query<>(
             Route.NEARBY,
             Request.newBuilder().setHead(HeadRequest.getDefaultInstance()),
-            (reply, from) -> SignedHead.parse(Wire.bytes(reply.getHead().getNoteBytes()))) {
-          @Override
-          boolean showsHeadsFirst() {
-            return true;
-          }
-        },
+            (reply, from) -> SignedHead.parse(Wire.bytes(reply.getHead().getNoteBytes()))),
         timeout);
   }
 

@@ -18,6 +18,7 @@ import io.tidemark.api.history.Head;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.HeadsChecked;
 import io.tidemark.wire.v1.Reply;
+import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.ShownHeads;
 import io.tidemark.wire.v1.Status;
@@ -30,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CarryingHeadsTest extends ClientFixture {
@@ -48,6 +50,22 @@ class CarryingHeadsTest extends ClientFixture {
     n1.announce(3, "");
     assertThat(pass(n1, PRODUCTION)).containsExactly(head(PRODUCTION, "3.24"));
     assertThat(breaks).isEmpty();
+  }
+
+  /** The term began at 3.20, so 3.19 is Invalid, and only the node can say so. */
+  @ParameterizedTest
+  @CsvSource({"3.20, 3.24", "3.19, 3.19", "3.0, 3.0", "0.0, 3.24"})
+  void anOwnWriteStandsOnlyForEarlierIdsOfItsTermThatWereIssued(String after, String asked)
+      throws Exception {
+    visit(n1, KeptHeads.NONE, PRODUCTION);
+    pass(n1, PRODUCTION);
+    commit(n1, "3.24", head(PRODUCTION, "3.24"));
+
+    Request.Builder get = Request.newBuilder();
+    get.getGetBuilder().getOptionsBuilder().setAfter(Wire.version(TxId.parse(after)));
+    var _ = client.relay().send(get.build());
+
+    assertThat(Wire.txId(n1.take().getGet().getOptions().getAfter())).hasToString(asked);
   }
 
   @Test

@@ -12,12 +12,14 @@ import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.GetReply;
+import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.Page;
 import io.tidemark.wire.v1.PinReply;
 import io.tidemark.wire.v1.ReadPoint;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
+import io.tidemark.wire.v1.TablesRequest;
 import io.tidemark.wire.v1.Value;
 import java.time.Duration;
 import java.util.List;
@@ -51,6 +53,28 @@ class ReadsTest extends ClientFixture {
     assertThat(Wire.txId(request.getGet().getOptions().getAfter())).isEqualTo(new TxId(1, 5));
     n3.reply(request, absent());
     assertThat(read.get()).isEqualTo(new Read<>(Optional.empty(), VERSION, false));
+  }
+
+  @Test
+  void aRelayedHistoryOrListOfTablesIsOfAVersionWithTheClientsOwnWrite() throws Exception {
+    var outcome = client.writeAsync(put());
+    n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);
+    outcome.get();
+    Reply.Builder version = Reply.newBuilder().setGet(GetReply.newBuilder().setPoint(POINT));
+
+    var history = Request.newBuilder().setHistory(HistoryRequest.getDefaultInstance());
+    var _ = client.relay().send(history.build());
+    Request first = n3.take();
+    assertThat(Wire.txId(first.getGet().getOptions().getAfter())).isEqualTo(new TxId(1, 5));
+    n3.reply(first, version);
+    assertThat(Wire.txId(n3.take().getHistory().getAt())).isEqualTo(VERSION);
+
+    var tables = Request.newBuilder().setTables(TablesRequest.getDefaultInstance());
+    var _ = client.relay().send(tables.build());
+    first = n3.take();
+    assertThat(first.getGet().getOptions()).isEqualTo(View.LINEARIZABLE.options());
+    n3.reply(first, version);
+    assertThat(Wire.txId(n3.take().getTables().getAt())).isEqualTo(VERSION);
   }
 
   @Test
