@@ -183,8 +183,7 @@ final class Reads {
       Function<io.tidemark.wire.v1.ReadOptions, Request.Builder> request,
       Function<Reply, T> result) {
     return dispatcher.submit(
-        new ReadOperation<>(
-            route.get(), bytes, view.options(), dispatcher, request, result),
+        new ReadOperation<>(route.get(), bytes, view.options(), dispatcher, request, result),
         timeout.get());
   }
 

@@ -7,9 +7,6 @@ import com.linecorp.armeria.common.HttpResponseWriter;
 import com.linecorp.armeria.common.HttpStatus;
 import com.linecorp.armeria.common.ResponseHeaders;
 import io.tidemark.api.TidemarkException;
-import io.tidemark.client.Events;
-import io.tidemark.client.Relay;
-import io.tidemark.client.TidemarkClient;
 import io.tidemark.server.front.http.JsonRequest;
 import io.tidemark.server.front.http.Responses;
 import io.tidemark.server.front.request.ClientErrors;
@@ -20,28 +17,29 @@ import java.util.concurrent.CompletableFuture;
 
 /** Answers one request for events, on a thread of its own, as fast as its program takes them. */
 final class EventStream {
-  /** What the client gathers for it, and a page on its way out. */
-  static final int BYTES = 4 << 20;
-
   private static final Duration WAIT_FOR_NEWS = Duration.ofSeconds(1);
 
-  private final TidemarkClient client;
+  /** A program may book each event before it reads on, and a page has thousands. */
+  private static final int PATIENCE_FOR_A_PAGE = 10;
+
+  private final Cluster cluster;
   private final HeadSaver heads;
   private final JsonRequest json;
-  private final Duration timeout;
+  private final Patience patience;
   private final HttpResponseWriter body = HttpResponse.streaming();
 
   /** Decided by the first page, so that an error at the start has its proper status code. */
   private final CompletableFuture<HttpResponse> response = new CompletableFuture<>();
 
-  EventStream(TidemarkClient client, HeadSaver heads, JsonRequest json, Duration timeout) {
-    this.client = client;
+  EventStream(Cluster cluster, HeadSaver heads, JsonRequest json, Patience patience) {
+    this.cluster = cluster;
     this.heads = heads;
     this.json = json;
-    this.timeout = timeout;
+    this.patience = patience;
   }
 
   HttpResponse start(EventsRequest request) {
+    patience.pause();
     HttpResponse whole = HttpResponse.of(response);
     Thread follower = Thread.ofVirtual().start(() -> follow(request));
     var _ = whole.whenComplete().whenComplete((_, _) -> follower.interrupt());
@@ -49,21 +47,8 @@ final class EventStream {
   }
 
   private void follow(EventsRequest request) {
-    String application = request.getApplication();
-    String after = request.getAfter();
-    try (Events events =
-        after.isEmpty() ? client.events(application) : client.events(application, after)) {
-      EventPage page = json.asksForOnePage() ? news(events) : next(events);
-      body.write(
-          ResponseHeaders.builder(HttpStatus.OK)
-              .contentType(json.typeOfPages())
-              .add(HttpHeaderNames.CACHE_CONTROL, "no-store")
-              .build());
-      response.complete(body);
-      while (body.tryWrite(json.encode(page)) && !json.asksForOnePage()) {
-        body.whenConsumed().exceptionally(_ -> null).join();
-        page = next(events);
-      }
+    try {
+      cluster.follow(request, this::pass);
     } catch (InterruptedException _) {
       // The program has hung up.
     } catch (RuntimeException thrown) {
@@ -72,27 +57,43 @@ final class EventStream {
         var _ = body.tryWrite(Responses.lastLine(error));
       }
     } finally {
+      patience.restart();
       body.close();
     }
   }
 
+  private void pass(Cluster.Pages pages) throws InterruptedException {
+    EventPage page = onceSaved(json.asksForOnePage() ? news(pages) : pages.next());
+    body.write(
+        ResponseHeaders.builder(HttpStatus.OK)
+            .contentType(json.typeOfPages())
+            .add(HttpHeaderNames.CACHE_CONTROL, "no-store")
+            .build());
+    if (!response.complete(body)) {
+      return;
+    }
+    while (body.tryWrite(json.encode(page)) && !json.asksForOnePage()) {
+      patience.restart(PATIENCE_FOR_A_PAGE);
+      body.whenConsumed().exceptionally(_ -> null).join();
+      patience.pause();
+      page = onceSaved(pages.next());
+    }
+  }
+
   /** Passing over an empty page loses nothing, as each cursor includes those before it. */
-  private EventPage news(Events events) throws InterruptedException {
+  private static EventPage news(Cluster.Pages pages) throws InterruptedException {
     long startNanos = System.nanoTime();
-    EventPage page = next(events);
+    EventPage page = pages.next();
     while (page.getEventsCount() == 0 && System.nanoTime() - startNanos < WAIT_FOR_NEWS.toNanos()) {
-      page = next(events);
+      page = pages.next();
     }
     return page;
   }
 
-  private EventPage next(Events events) throws InterruptedException {
-    EventPage page =
-        Relay.nextPage(events, timeout.plus(Duration.ofSeconds(3)))
-            .orElseThrow(
-                () -> TidemarkException.unavailable("no node serves the events now; ask again"));
-    if (page.getEventsCount() > 0) {
-      heads.saved().join();
+  /** A cursor alone tells of a commit too. */
+  private EventPage onceSaved(EventPage page) {
+    if (!heads.saved().join()) {
+      throw HeadSaver.withheld(false);
     }
     return page;
   }

@@ -37,8 +37,10 @@ public final class GatewayCommand extends ClientCommand {
     String identity = identityName();
     Path file = tokenFile != null ? tokenFile.toAbsolutePath() : TokenFile.beside(keyFile());
     var door = new Door(TokenFile.readOrMake(file));
-    try (var heads = new HeadSaver(this::saveHeads, this::warn);
-        var gateway = new Gateway(port, door, client, heads, timeout())) {
+    var cluster = Cluster.through(client, timeout());
+    var room = new Room(Gateway.ROOM_BYTES);
+    try (var heads = new HeadSaver(this::saveHeads, timeout(), this::warn);
+        var gateway = new Gateway(port, door, cluster, heads, room, Gateway.PATIENCE)) {
       print(
           new Serving(gateway.url(), file.toString()),
           () ->

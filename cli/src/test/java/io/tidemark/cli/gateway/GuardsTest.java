@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.linecorp.armeria.common.HttpMethod;
 import com.linecorp.armeria.common.RequestHeaders;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.cli.gateway.Room.Use;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -82,26 +84,35 @@ class GuardsTest {
   }
 
   @Test
-  void requestsPastTheRoomAreRefusedUntilOthersEnd() {
-    var room = new Room(100);
-    Room.Lease first = room.new Lease();
-    first.take(60);
-    first.count(60);
+  void noKindOfRequestFillsTheRoomAndAClosedLeaseTakesNothing() {
+    var room = new Room(160);
+    Room.Lease read = room.new Lease(true);
+    Room.Lease write = room.new Lease(false);
 
-    assertThatThrownBy(() -> room.new Lease().take(1)).hasMessageContaining("nothing was sent");
-    first.close();
-    first.count(60);
-    room.new Lease().take(100);
+    read.take(Use.ROWS, 120);
+    assertThat(read.tryTake(Use.ROWS, 1)).isFalse();
+    read.take(Use.REQUEST, 20);
+    assertThatThrownBy(() -> read.take(Use.REQUEST, 1)).hasMessageContaining("nothing was sent");
+    write.take(Use.REQUEST, 10);
+    assertThat(write.tryTake(Use.REQUEST, 1)).isFalse();
+    write.take(Use.RESULT, 10);
+    assertThat(write.tryTake(Use.RESULT, 1)).isFalse();
+
+    read.close();
+    assertThat(read.tryTake(Use.REQUEST, 1)).isFalse();
+    write.take(Use.REQUEST, 120);
+    assertThat(write.tryTake(Use.REQUEST, 1)).isFalse();
+    room.new Lease(true).take(Use.REQUEST, 10);
   }
 
   @Test
-  void aDiskThatFailsHoldsNoReplyBackAndIsReportedOnce() {
+  void aDiskThatFailsIsReportedOnce() {
     List<String> warnings = new ArrayList<>();
     HeadSaver.Save full =
         () -> {
           throw new IOException("full");
         };
-    try (var heads = new HeadSaver(full, warnings::add)) {
+    try (var heads = new HeadSaver(full, Duration.ofHours(1), warnings::add)) {
       assertThat(heads.saved().join()).isFalse();
       assertThat(heads.saved().join()).isFalse();
     }
