@@ -45,8 +45,8 @@ A record with either annotation leaves the fast path.
 
 A swap that was declared with two aliases also read wrongly, since Jackson prefers a field's own name to another's alias. So did one field that took another's former name. Both are now errors.
 
-Three cases escape. Two fields that swap names with no alias are the same class as two that change places, which must go on working. A `getAmount()` that stays behind makes `amount` a field of the
-type. And Jackson runs the constructor before the check, so what that throws on a zero comes first.
+Three cases escape. Two fields that swap names with no alias are the same class as two that change places, which must go on working. A `getAmount()` that stays behind made `amount` a field of the
+type, until a [second fix](annotations-hide-a-renamed-field.md). And Jackson runs the constructor before the check, so what that throws on a zero comes first.
 
 ## Failed tries and wrong guesses
 

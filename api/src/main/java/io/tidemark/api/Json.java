@@ -24,6 +24,7 @@ import com.fasterxml.jackson.databind.ser.std.ToStringSerializer;
 import io.tidemark.api.json.JsonCodecs;
 import io.tidemark.api.json.JsonConversion;
 import io.tidemark.api.json.JsonDocument;
+import io.tidemark.api.json.StoredReads;
 import io.tidemark.api.json.Strictness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -130,7 +131,7 @@ public final class Json {
    * code throws is thrown as it is.
    */
   public static <T> T read(Bytes json, Class<T> type) {
-    return read(json, type, Strictness.EXACT);
+    return StoredReads.noting(json.array(), type, () -> read(json, type, Strictness.EXACT));
   }
 
   /** Like {@link #read}, and refuses NaN and the infinities, which would slip through checks. */
@@ -149,16 +150,17 @@ public final class Json {
   /**
    * Like {@link #read}, for a row that another version of the application may have stored. A field
    * that the type lacks is skipped, and a missing number is zero. Declare a field's former name
-   * with Jackson's {@code JsonAlias}, and a dropped field with {@code JsonIgnoreProperties}.
+   * with Jackson's {@code JsonAlias}, and a dropped field with {@code JsonIgnoreProperties}. A
+   * procedure fails if it writes the row again without a skipped field that is not so declared.
    *
    * @throws IllegalStateException if one object both has an undeclared field and lacks one of its
    *     type's, as after a rename
    */
   public static <T> T readStored(Bytes json, Class<T> type) {
-    return read(json, type, Strictness.STORED);
+    return StoredReads.noting(json.array(), type, () -> read(json, type, Strictness.STORED));
   }
 
-  /** Like {@link #readStored} with no check for renames, for a format whose names never change. */
+  /** Like {@link #readStored} with no checks, for a format whose names never change. */
   public static <T> T readKnown(Bytes json, Class<T> type) {
     return read(json, type, Strictness.KNOWN);
   }
@@ -180,12 +182,10 @@ public final class Json {
   }
 
   private static ObjectReader readerFor(Class<?> type, Strictness strictness) {
-    ObjectReader exact = READERS.get(type);
+    ObjectReader exact = READERS.get(type).withAttribute(Strictness.class, strictness);
     return switch (strictness) {
-      case EXACT -> exact;
-      case ARGUMENTS -> exact.withAttribute(StrictBinding.ONLY_FINITE, true);
-      case STORED -> WholeObject.refusingRenames(readerFor(type, Strictness.KNOWN));
-      case KNOWN ->
+      case EXACT, ARGUMENTS -> exact;
+      case STORED, KNOWN ->
           exact.withoutFeatures(
               DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
               DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);

@@ -17,6 +17,7 @@ import com.fasterxml.jackson.databind.deser.std.StdKeyDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.ArrayType;
 import com.fasterxml.jackson.databind.type.MapType;
+import io.tidemark.api.json.Strictness;
 import java.io.IOException;
 import java.lang.reflect.Array;
 import java.math.BigDecimal;
@@ -28,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** Refuses the guesses that no setting of Jackson's turns off. */
 final class StrictBinding extends BeanDeserializerModifier {
   private static final long serialVersionUID = 1L;
-
-  /** The attribute of a reader that refuses NaN and the infinities. */
-  static final String ONLY_FINITE = "only finite";
 
   private static final String BYTE_RANGE = "expected a whole number from -128 to 127";
   private static final Set<Class<?>> FRACTIONS =
@@ -172,7 +170,7 @@ final class StrictBinding extends BeanDeserializerModifier {
     public Object deserialize(JsonParser parser, DeserializationContext context)
         throws IOException {
       Object value = super.deserialize(parser, context);
-      if (context.getAttribute(ONLY_FINITE) != null && !isFinite(value)) {
+      if (context.getAttribute(Strictness.class) == Strictness.ARGUMENTS && !isFinite(value)) {
         throw JsonMappingException.from(parser, "expected a finite number");
       }
       return value;

@@ -1,79 +1,103 @@
 package io.tidemark.api;
 
-import static java.util.stream.Collectors.toSet;
-
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.CreatorProperty;
-import com.fasterxml.jackson.databind.deser.DeserializationProblemHandler;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import com.fasterxml.jackson.databind.util.NameTransformer;
+import io.tidemark.api.json.StoredReads;
+import io.tidemark.api.json.Strictness;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses an object that lacks a field which it needs. In a strict read those are the primitives,
- * of which Jackson checks only a constructor's. In a stored row it needs all of them once it has an
- * undeclared field, since that is what a rename looks like.
+ * Compares the fields that an object has with those that its type takes, since many annotations let
+ * Jackson pass over a difference in silence. A field is <em>foreign</em> if neither the type nor an
+ * unwrapped part takes it, and no {@code JsonIgnoreProperties} names it.
+ *
+ * <p>A strict read needs every primitive, and arguments may have no foreign field. A stored row may
+ * have one, but must then have all of the type's, since it would look the same after a rename. A
+ * foreign field that the type writes with the same value, as a getter does, is never an error.
  */
 final class WholeObject extends DelegatingDeserializer {
   private static final long serialVersionUID = 1L;
 
-  /** The attribute that holds the {@link Names} of the object that is being read. */
-  private static final String CURRENT = "current object";
+  private final transient Set<String> dropped;
+  private final boolean takesAnyField;
 
-  /** Jackson does not ask it about a field that the type declares as renamed or ignored. */
-  private static final DeserializationProblemHandler NOTES_UNDECLARED =
-      new DeserializationProblemHandler() {
-        @Override
-        public boolean handleUnknownProperty(
-            DeserializationContext context,
-            JsonParser parser,
-            JsonDeserializer<?> deserializer,
-            Object value,
-            String name) {
-          if (context.getAttribute(CURRENT) instanceof Names names
-              && !names.ownFields.contains(name)) {
-            names.undeclared = name;
-          }
-          return false;
-        }
-      };
+  /** Whether the fields are among those of the enclosing object, which then judges them. */
+  private final boolean isUnwrapped;
 
-  /** It includes those that the type only writes, through a method such as {@code getTotal()}. */
-  private final transient Set<String> ownFields;
+  /** What one object's type and its unwrapped parts have made of its fields. */
+  private static final class Tally {
+    final Set<String> accepted = new HashSet<>();
+    final List<String> fields = new ArrayList<>();
+    final List<SettableBeanProperty> missing = new ArrayList<>();
+    boolean takesAnyField;
+  }
 
   WholeObject(JsonDeserializer<?> usual, BeanDescription type) {
     this(
         usual,
-        type.findProperties().stream().map(BeanPropertyDefinition::getName).collect(toSet()));
+        namesIn(type.getClassAnnotations().get(JsonIgnoreProperties.class)),
+        type.findAnySetterAccessor() != null
+            || type.getConstructors().stream()
+                .flatMap(each -> Arrays.stream(each.getAnnotated().getParameters()))
+                .anyMatch(parameter -> parameter.isAnnotationPresent(JsonAnySetter.class)),
+        false);
   }
 
-  private WholeObject(JsonDeserializer<?> usual, Set<String> ownFields) {
+  private WholeObject(
+      JsonDeserializer<?> usual, Set<String> dropped, boolean takesAnyField, boolean isUnwrapped) {
     super(usual);
-    this.ownFields = ownFields;
+    this.dropped = dropped;
+    this.takesAnyField = takesAnyField;
+    this.isUnwrapped = isUnwrapped;
   }
 
-  static ObjectReader refusingRenames(ObjectReader lenient) {
-    return lenient.withHandler(NOTES_UNDECLARED);
+  private static Set<String> namesIn(@Nullable JsonIgnoreProperties declared) {
+    return declared == null ? Set.of() : Set.copyOf(List.of(declared.value()));
   }
 
   @Override
   protected JsonDeserializer<?> newDelegatingInstance(JsonDeserializer<?> usual) {
-    return new WholeObject(usual, ownFields);
+    return new WholeObject(usual, dropped, takesAnyField, isUnwrapped);
+  }
+
+  @Override
+  public JsonDeserializer<?> createContextual(
+      DeserializationContext context, @Nullable BeanProperty field) throws JsonMappingException {
+    var usual = (DelegatingDeserializer) super.createContextual(context, field);
+    Set<String> all = new HashSet<>(dropped);
+    all.addAll(namesIn(field == null ? null : field.getAnnotation(JsonIgnoreProperties.class)));
+    return new WholeObject(usual.getDelegatee(), all, takesAnyField, isUnwrapped);
+  }
+
+  @Override
+  public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer names) {
+    Set<String> all = new HashSet<>(dropped);
+    dropped.forEach(name -> all.add(names.transform(name)));
+    return new WholeObject(getDelegatee().unwrappingDeserializer(names), all, takesAnyField, true);
   }
 
   @Override
@@ -81,34 +105,117 @@ final class WholeObject extends DelegatingDeserializer {
     boolean isAtStart = parser.isExpectedStartObjectToken();
     // An object that names its type is already open.
     if (!(isAtStart || parser.hasToken(JsonToken.FIELD_NAME))
-        || !(getDelegatee() instanceof BeanDeserializerBase type)) {
+        || !(getDelegatee() instanceof BeanDeserializerBase type)
+        || type.getValueInstantiator().canCreateUsingDelegate()) {
       return super.deserialize(parser, context);
     }
-    var names = new Names(parser, ownFields);
-    Object outer = context.getAttribute(CURRENT);
-    context.setAttribute(CURRENT, names);
-    Object value = super.deserialize(names, context);
-    context.setAttribute(CURRENT, outer);
+    Object strictness = context.getAttribute(Strictness.class);
+    boolean judgesForeign = strictness == Strictness.STORED || strictness == Strictness.ARGUMENTS;
+    Object outer = context.getAttribute(Tally.class);
+    Tally tally = isUnwrapped && outer instanceof Tally enclosing ? enclosing : new Tally();
+    var read =
+        new FieldsRead(parser, name -> judgesForeign && !isUnwrapped && taker(type, name) == null);
+    context.setAttribute(Tally.class, tally);
+    Object value = super.deserialize(read, context);
+    context.setAttribute(Tally.class, outer);
 
-    boolean needsPrimitives =
-        isAtStart && context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
-    boolean isStored = context.getConfig().getProblemHandlers() != null;
-    for (Iterator<SettableBeanProperty> fields = type.properties(); fields.hasNext(); ) {
-      SettableBeanProperty field = fields.next();
-      if (isStored) {
-        requireUnusedFormerNames(type, field, context);
+    count(type, read, tally, context);
+    if (context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)) {
+      for (SettableBeanProperty field : tally.missing) {
+        // Jackson checks only those of a constructor.
+        if (isAtStart && field.getType().isPrimitive() && !(field instanceof CreatorProperty)) {
+          throw JsonMappingException.from(parser, field.getName() + " is missing");
+        }
       }
-      if (names.undeclared != null && !names.include(field, context)) {
-        throw mayBeRenamed(names.undeclared, field.getName());
-      }
-      if (needsPrimitives
-          && field.getType().isPrimitive()
-          && !(field instanceof CreatorProperty)
-          && !names.include(field, context)) {
-        throw JsonMappingException.from(parser, field.getName() + " is missing");
+    }
+    if (judgesForeign && !isUnwrapped) {
+      List<String> foreign = new ArrayList<>(read.names());
+      foreign.removeAll(tally.accepted);
+      if (strictness == Strictness.STORED) {
+        judgeRow(foreign, read, tally, value);
+      } else if (!tally.takesAnyField) {
+        String unknown = firstLost(foreign, read, value);
+        if (unknown != null) {
+          throw UnrecognizedPropertyException.from(
+              parser, handledType(), unknown, new ArrayList<>(tally.fields));
+        }
       }
     }
     return value;
+  }
+
+  private static @Nullable SettableBeanProperty taker(BeanDeserializerBase type, String name) {
+    SettableBeanProperty field = type.findProperty(name);
+    return field == null || field.isIgnorable() ? null : field;
+  }
+
+  private void count(
+      BeanDeserializerBase type, FieldsRead read, Tally tally, DeserializationContext context)
+      throws JsonMappingException {
+    Object strictness = context.getAttribute(Strictness.class);
+    Set<String> given = new HashSet<>();
+    for (String name : read.names()) {
+      SettableBeanProperty field = taker(type, name);
+      if (field != null || dropped.contains(name)) {
+        tally.accepted.add(name);
+      }
+      if (field != null && !given.add(field.getName()) && strictness == Strictness.ARGUMENTS) {
+        throw JsonMappingException.from(read, field.getName() + " is given under two names");
+      }
+    }
+    tally.takesAnyField |= takesAnyField;
+    for (Iterator<SettableBeanProperty> fields = type.properties(); fields.hasNext(); ) {
+      SettableBeanProperty field = fields.next();
+      if (strictness == Strictness.STORED) {
+        requireUnusedFormerNames(type, field, context);
+      }
+      if (!field.isIgnorable()) {
+        tally.fields.add(field.getName());
+        if (!given.contains(field.getName())) {
+          tally.missing.add(field);
+        }
+      }
+    }
+  }
+
+  /** A type that takes any field may always meet others, so only a zero is suspect there. */
+  private void judgeRow(List<String> foreign, FieldsRead read, Tally tally, Object value)
+      throws IOException {
+    foreign.removeIf(read::isNull);
+    if (foreign.isEmpty()) {
+      return;
+    }
+    if (tally.takesAnyField) {
+      tally.missing.removeIf(field -> !field.getType().isPrimitive());
+    } else {
+      foreign.forEach(StoredReads::noteSkipped);
+    }
+    if (!tally.missing.isEmpty()) {
+      String lost = tally.takesAnyField ? foreign.get(0) : firstLost(foreign, read, value);
+      if (lost != null) {
+        throw mayBeRenamed(lost, tally.missing.get(0).getName());
+      }
+    }
+  }
+
+  /** The first of these fields that the value does not write as it was read. */
+  private static @Nullable String firstLost(List<String> foreign, FieldsRead read, Object value)
+      throws IOException {
+    JsonNode written = foreign.isEmpty() ? MissingNode.getInstance() : asWritten(value);
+    for (String name : foreign) {
+      if (read.isNull(name) || !read.isEqualIn(written, name)) {
+        return name;
+      }
+    }
+    return null;
+  }
+
+  private static JsonNode asWritten(Object value) {
+    try {
+      return Json.readKnown(Json.write(value), JsonNode.class);
+    } catch (RuntimeException e) { // The type may be one that is only ever read.
+      return MissingNode.getInstance();
+    }
   }
 
   /** Jackson would pass over such an alias, and give the old value to the name's new bearer. */
@@ -136,56 +243,5 @@ final class WholeObject extends DelegatingDeserializer {
         If it was dropped, put @JsonIgnoreProperties("%2$s") on the type\
         """
             .formatted(handledType().getName(), undeclared, missing));
-  }
-
-  /** Notes the names of one object's own fields as they are read. */
-  private static final class Names extends JsonParserDelegate {
-    private final Set<String> seen = new HashSet<>();
-    private final Set<String> ownFields;
-    private int depth;
-    private @Nullable String undeclared;
-
-    Names(JsonParser inObject, Set<String> ownFields) throws IOException {
-      super(inObject);
-      this.ownFields = ownFields;
-      if (hasToken(JsonToken.FIELD_NAME)) {
-        seen.add(currentName());
-      }
-    }
-
-    boolean include(SettableBeanProperty field, DeserializationContext context) {
-      return field.isIgnorable()
-          || seen.contains(field.getName())
-          || field.findAliases(context.getConfig()).stream()
-              .anyMatch(former -> seen.contains(former.getSimpleName()));
-    }
-
-    @Override
-    public @Nullable JsonToken nextToken() throws IOException {
-      JsonToken token = delegate.nextToken();
-      if (token == JsonToken.FIELD_NAME && depth == 0) {
-        seen.add(currentName());
-      } else if (token != null) {
-        depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
-      }
-      return token;
-    }
-
-    @Override
-    public @Nullable JsonToken nextValue() throws IOException {
-      JsonToken token = nextToken();
-      return token == JsonToken.FIELD_NAME ? nextToken() : token;
-    }
-
-    @Override
-    public @Nullable String nextFieldName() throws IOException {
-      return nextToken() == JsonToken.FIELD_NAME ? currentName() : null;
-    }
-
-    @Override
-    public JsonParser skipChildren() throws IOException {
-      depth -= hasCurrentToken() && currentToken().isStructStart() ? 1 : 0;
-      return super.skipChildren();
-    }
   }
 }

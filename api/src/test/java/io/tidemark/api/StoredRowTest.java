@@ -4,11 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +54,50 @@ class StoredRowTest {
 
   record Line(@Nullable List<Renamed> payments, @Nullable Map<String, Order> orders) {}
 
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record Lenient(String to, long cents) {}
+
+  @JsonIncludeProperties({"to", "cents"})
+  record Listed(String to, long cents) {}
+
+  record Cents(long cents) {}
+
+  record RenamedInAPart(String to, @JsonUnwrapped Cents sum) {}
+
+  record RenamedBesideAPart(long cents, @JsonUnwrapped Payee payee) {}
+
+  record Payee(String to) {}
+
+  record OldGetter(String to, long cents) {
+    public long getAmount() {
+      return cents;
+    }
+  }
+
+  record HiddenGetter(String to, long cents) {
+    @JsonIgnore
+    public long getAmount() {
+      return cents;
+    }
+  }
+
+  record TakesTheRest(String to, long cents, @JsonAnySetter Map<String, Object> rest) {}
+
   @ParameterizedTest
   @ValueSource(
-      classes = {Renamed.class, RenamedText.class, RenamedBoxed.class, RenamedInAClass.class})
+      classes = {
+        Renamed.class,
+        RenamedText.class,
+        RenamedBoxed.class,
+        RenamedInAClass.class,
+        Lenient.class,
+        Listed.class,
+        RenamedInAPart.class,
+        RenamedBesideAPart.class,
+        OldGetter.class,
+        HiddenGetter.class,
+        TakesTheRest.class
+      })
   void aRenamedFieldIsAnError(Class<?> type) {
     assertThatThrownBy(() -> Json.readStored(ROW, type))
         .isInstanceOf(IllegalStateException.class)
@@ -68,6 +115,45 @@ class StoredRowTest {
   void aRenamedFieldIsAnErrorAtAnyDepth(String row) {
     assertThatThrownBy(() -> Json.readStored(json(row), Line.class))
         .hasMessageContainingAll("has the field \"amount\"", "not its field \"cents\"");
+  }
+
+  record Holder(
+      @JsonIgnoreProperties(ignoreUnknown = true) @Nullable Renamed lenient,
+      @JsonIgnoreProperties("amount") @Nullable Renamed dropping) {}
+
+  @Test
+  void aComponentDeclaresADropOnlyByNamingIt() {
+    assertThatThrownBy(() -> Json.readStored(json("{'lenient':{'amount':7}}"), Holder.class))
+        .hasMessageContaining("has the field \"amount\"");
+    assertThat(Json.readStored(json("{'dropping':{'to':'b','amount':7}}"), Holder.class))
+        .isEqualTo(new Holder(null, new Renamed("b", 0)));
+  }
+
+  record Limit(@Nullable Long maxFee) {}
+
+  record Terms(long amount, @JsonUnwrapped Limit limit) {}
+
+  record Purchase(String to, @JsonUnwrapped Terms terms) {}
+
+  @ParameterizedTest
+  @ValueSource(classes = {Purchase.class, LenientPurchase.class})
+  void aMisspeltArgumentIsRefusedWhateverTheAnnotations(Class<?> type) {
+    Bytes sound = json("{'to':'b','amount':7,'max_fee':1}");
+
+    assertThat(Json.write(Json.readArguments(sound, type))).isEqualTo(sound);
+    assertThatThrownBy(() -> Json.readArguments(json("{'to':'b','amount':7,'fee':1}"), type))
+        .isInstanceOf(TidemarkException.class)
+        .hasMessage("bad JSON at fee: no such field; the fields are amount, max_fee, to");
+  }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record LenientPurchase(String to, long amount, @Nullable Long maxFee) {}
+
+  @Test
+  void anArgumentCannotBeGivenUnderBothOfItsNames() {
+    assertThatThrownBy(
+            () -> Json.readArguments(json("{'cents':7,'amount':8,'to':'b'}"), Declared.class))
+        .isInstanceOf(TidemarkException.class);
   }
 
   @Test
@@ -134,10 +220,37 @@ class StoredRowTest {
     }
   }
 
+  record Prefixed(
+      @Nullable String note,
+      @JsonUnwrapped(prefix = "in_") WithTotal in,
+      @JsonUnwrapped(prefix = "out_") Terms out) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind", visible = true)
+  record Tagged(long amount, @Nullable String note) {}
+
+  record WithParts(BigDecimal amount, @Nullable String note) {
+    public Map<String, List<BigDecimal>> getParts() {
+      return Map.of("all", List.of(amount));
+    }
+  }
+
+  record Delegating(@JsonValue Map<String, Long> sums) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Delegating {}
+  }
+
   @Test
   void aRowThatJacksonShapesOtherwiseReadsAsItWasWritten() {
     for (Object row :
-        List.of(new Wrapping(1, new Dropped(7)), new Pair("b", 7), new WithTotal(7, null))) {
+        List.of(
+            new Wrapping(1, new Dropped(7)),
+            new Pair("b", 7),
+            new WithTotal(7, null),
+            new OldGetter("b", 7),
+            new Prefixed(null, new WithTotal(7, null), new Terms(8, new Limit(null))),
+            new Tagged(7, null),
+            new WithParts(new BigDecimal("0.10"), null),
+            new Delegating(Map.of("a", 1L)))) {
       assertThat(Json.readStored(Json.write(row), row.getClass())).isEqualTo(row);
     }
   }

@@ -110,6 +110,9 @@ final class RecordCodec implements JsonCodec {
       if (index < 0) {
         LeftToJackson.unless(strictness.isLenient() && knowsEveryField);
         hasSkipped = true;
+        if (strictness == Strictness.STORED && in.kind(name + 1) != Kind.NULL) {
+          StoredReads.noteSkipped(in.text(name));
+        }
       } else {
         LeftToJackson.unless((given & (1L << index)) == 0);
         given |= 1L << index;

@@ -1,0 +1,25 @@
+# Annotations and getters hid a renamed field, and a misspelt argument
+
+Kind: wrong answer. State: fixed.
+
+**Found by** two independent testers (models), on real nodes of release 0.5.0, in the [first fix for renames](renamed-field-reads-as-zero.md).
+
+**How it showed.** A stored payment of 700 was settled as 0 after a rename, if the record had `ignoreUnknown`, an unwrapped part or a getter of the old name. Arguments with an unwrapped part took `max_fees` for nothing, and the call was Committed without its limit.
+
+**Cause.** The check learnt of an undeclared field from Jackson's handler for unknown fields. Jackson does not call that under several annotations, and the check itself excused every name that had a getter.
+
+**Fix.** `WholeObject` compares the names in the object with those that the type's constructor and setters take. Unwrapped parts add theirs to the enclosing object's tally. Only a name in `@JsonIgnoreProperties` declares a drop.
+Any other field is excused only if the value that was read writes it back the same. That tells `getTotal()` from a forgotten `getAmount()`, which gives 0 for a stored 700. It also covers a visible type name, which the first fix wrongly refused beside a `null`.
+
+| Other option | Why not |
+| --- | --- |
+| Count no getter's name | A record with a getter and a `null` could not read its own rows |
+| Count `@JsonIgnore` as a drop | It is what people put on the getter that stays behind |
+| Compare the row with what is written back, and ask the type nothing | A missing `null` is not written, and an alias is written under another name |
+
+**Test.** `StoredRowTest`.
+
+**Cost.** Plain records keep the fast path. A row with a getter's field and a missing field is written once more for the comparison.
+A type with `@JsonAnySetter` takes every name, so only a missing primitive is suspect there. A new field of such a type should be boxed.
+
+**What is left.** Two fields that swap names, and classes that are inner and not static.
