@@ -99,7 +99,7 @@ public final class Deployer {
   }
 
   public Census census(List<String> voters, long nowNanos) {
-    List<HeldVersions> fresh = List.copyOf(fresh(voters, nowNanos).values());
+    Map<String, HeldVersions> fresh = fresh(voters, nowNanos);
     boolean isComplete = fresh.size() == voters.size();
     boolean hasWaited = nowNanos - startNanos > SILENCE_NANOS;
     return new Census(

@@ -13,7 +13,7 @@ class ApplicationStatusesTest {
   @Test
   void aFirstVersionHoldsItsNodeBack() {
     var own = new HeldVersions(Map.of("loans", "1"), Map.of("loans", List.of("1")));
-    var census = new Census(List.of(own), true, true);
+    var census = new Census(Map.of("here", own), true, true);
 
     assertThat(ApplicationStatuses.UNREAD.describe(own, census))
         .singleElement()

@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each mark is written by the transaction that makes the change, so its version is the moment.
  */
 final class Tenures {
-  private static final Table TABLE = Table.of("sys.tenures", Table.Layout.LARGE);
+  /** It also holds the {@link Listings}. */
+  static final Table TABLE = Table.of("sys.tenures", Table.Layout.LARGE);
 
   /** Before a table and a number: its rows so far were those of the named application, or plain. */
   private static final String BEGUN = "begun/";

@@ -16,25 +16,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides the next step towards the versions that should be active. An upgrade begins when all
- * voters come to list another version, or when an operator asks for one. Once none is due, the
- * steps delete dropped tables and unused indexes.
+ * voters list another version because one's listing has changed, or when an operator asks for one.
+ * Once none is due, the steps delete dropped tables and unused indexes.
  */
 public final class Upgrades {
   /** Enough to keep all executors at work. Members' writes still get their turns on them. */
   private static final int PAGES_AT_ONCE = 12;
 
   private final DeployedCatalogs catalogs;
-  private final boolean adoptsPlainTables;
+  private final boolean isEmbedded;
 
   /**
    * Serves one store.
    *
-   * @param adoptsPlainTables whether a version may declare a plain table that has rows. In a
-   *     cluster any member could have planted them
+   * @param isEmbedded whether it has no voters that come and go. A version may then also declare a
+   *     plain table that has rows, which in a cluster any member could have planted
    */
-  public Upgrades(DeployedCatalogs catalogs, boolean adoptsPlainTables) {
+  public Upgrades(DeployedCatalogs catalogs, boolean isEmbedded) {
     this.catalogs = catalogs;
-    this.adoptsPlainTables = adoptsPlainTables;
+    this.isEmbedded = isEmbedded;
   }
 
   /** A transaction that takes one step, or null if there is none that this node can take. */
@@ -99,10 +99,24 @@ public final class Upgrades {
           census.isComplete()
               || (census.isSettled() && !all.containsKey(name) && !wasBuiltIn(name, listed));
       if (listed != null && counts && !listed.equals(now.agreed())) {
-        if (keepsOperatorsChoice(name, now, listed, state)) {
-          return tx -> now.withAgreed(listed).store(name, tx);
-        }
-        return tx -> upgrade(name, now.withAgreed(listed), tx).aimAt(listed);
+        boolean isWanted =
+            (isEmbedded || Listings.hasAnyChanged(name, now, census, state))
+                && !keepsOperatorsChoice(name, now, listed, state);
+        return tx -> {
+          if (isWanted) {
+            upgrade(name, now.withAgreed(listed), tx).aimAt(listed);
+          } else {
+            now.withAgreed(listed).store(name, tx);
+          }
+          if (!isEmbedded) {
+            new Listings(listed, census.listings(name)).store(name, tx);
+          }
+        };
+      }
+      Listings due =
+          isEmbedded || !all.containsKey(name) ? null : Listings.due(name, now, census, state);
+      if (due != null) {
+        return tx -> due.store(name, tx);
       }
     }
     Bytes wanted = state.get(Deployment.TABLE, Deployment.WANTED);
@@ -195,7 +209,7 @@ public final class Upgrades {
 
   private UpgradeStep upgrade(String name, Deployment now, StoredTransaction tx) {
     return new UpgradeStep(
-        name, now, tx, new Suitability(catalogs.builtIn(), adoptsPlainTables), catalogs.library());
+        name, now, tx, new Suitability(catalogs.builtIn(), isEmbedded), catalogs.library());
   }
 
   /** The way on for an upgrade whose code this node holds. */

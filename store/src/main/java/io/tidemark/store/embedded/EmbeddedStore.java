@@ -40,6 +40,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -190,7 +191,7 @@ public final class EmbeddedStore implements AutoCloseable {
   /** Upgrades to the code that the store is opened with, as a cluster of one node would. */
   private void activate(OwnCode code) {
     var upgrades = new Upgrades(catalogs, true);
-    var census = new Census(List.of(code.holdings()), true, true);
+    var census = new Census(Map.of(OwnCode.NAME, code.holdings()), true, true);
     Deployment before = catalogs.deployments().get(OwnCode.NAME);
     if (before != null && before.refused() != null) {
       update(tx -> Upgrades.want(tx, code.version()));

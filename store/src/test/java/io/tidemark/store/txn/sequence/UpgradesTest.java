@@ -59,10 +59,11 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One version of an application is active from one ID on, and its indexes are right from then. */
 class UpgradesTest {
@@ -135,13 +136,24 @@ class UpgradesTest {
   }
 
   private Census listing(String... listed) {
+    return listingFrom(0, listed);
+  }
+
+  /** The voters are numbered from {@code first}. */
+  private Census listingFrom(int first, String... listed) {
     Map<String, List<String>> held = Map.of("app", List.copyOf(versions.keySet()));
-    return new Census(
-        Stream.of(listed)
-            .map(one -> new HeldVersions(one.isEmpty() ? Map.of() : Map.of("app", one), held))
-            .toList(),
-        true,
-        true);
+    Map<String, HeldVersions> voters = new HashMap<>();
+    for (String one : listed) {
+      voters.put(
+          "voter-" + (first + voters.size()),
+          new HeldVersions(one.isEmpty() ? Map.of() : Map.of("app", one), held));
+    }
+    return new Census(voters, true, true);
+  }
+
+  private void listFrom(int first, String... listed) {
+    census = listingFrom(first, listed);
+    settle();
   }
 
   private Operation nextStep() {
@@ -572,6 +584,33 @@ class UpgradesTest {
     assertThat(
             code(leader.execute(Operation.Commit.of(new Mutation.Delete("rows", Bytes.ofLong(1))))))
         .isEqualTo(ErrorCode.FORBIDDEN);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void aChangeOfVotersLeavesTheActiveVersion(boolean newcomerListsAJar, boolean votesBeside) {
+    String outdated = newcomerListsAJar ? v1 : Deployment.NONE;
+    list(v1);
+    list(same);
+
+    if (votesBeside) {
+      list(same, outdated);
+    }
+    listFrom(1, outdated);
+    assertThat(deployment().active()).isEqualTo(same);
+
+    listFrom(1, changed);
+    assertThat(deployment().active()).isEqualTo(changed);
+  }
+
+  @Test
+  void aNewJarBecomesActiveWhenTheLastVoterWithTheOldOneLeaves() {
+    list(v1, v1, v1);
+    list(changed, changed, v1);
+
+    list(changed, changed);
+
+    assertThat(deployment().active()).isEqualTo(changed);
   }
 
   @Test
