@@ -2,8 +2,9 @@
   <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
     <target>System.err</target>
     <encoder>
-      <!-- Control characters are replaced, so that no client's text can forge a line. -->
-      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level [%thread] %logger{0}: %replace(%msg){'\p{Cntrl}', '?'}%n</pattern>
+      <!-- No client's text can forge an event: control characters are replaced, and each line of
+           an exception is indented. -->
+      <pattern>%d{"yyyy-MM-dd'T'HH:mm:ss.SSSX", UTC} %-5level %replace([%thread] %logger{0}: %msg){'[\p{Cc}\p{Zl}\p{Zp}]', '?'}%n%replace(%replace(%ex){'[\p{Cc}\p{Zl}\p{Zp}&amp;&amp;[^\n\t]]', '?'}){'(?m)^', '  '}%nopex</pattern>
     </encoder>
   </appender>
   <logger name="io.tidemark" level="${tidemark.log:-INFO}"/>
