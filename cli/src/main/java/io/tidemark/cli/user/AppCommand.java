@@ -129,22 +129,14 @@ public final class AppCommand {
 
   @Command(
       name = "activate",
-      description = {
-        "Make a version the active one. Waits while its indexes are checked and built.",
-        "Note that " + ActivateCommand.ERASES + "."
-      })
+      description = "Make a version the active one. Waits while its indexes are checked and built.")
   static final class ActivateCommand extends Activating {
-    static final String ERASES =
-        "an older version erases the fields of newer ones from each row that it rewrites";
-
     @Parameters(paramLabel = "HASH", description = "As 'app list' shows it, or its first digits.")
     String hash = "";
 
     @Override
     protected Exit run() throws IOException, InterruptedException {
-      String version = resolve();
-      remark("tidemark: " + ERASES);
-      activate(version);
+      activate(resolve());
       return Exit.OK;
     }
 

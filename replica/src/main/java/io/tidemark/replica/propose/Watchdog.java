@@ -9,10 +9,9 @@ import java.util.function.Consumer;
 
 /**
  * Refuses the calls that run past their time limit. That says nothing of the state, so even a
- * follower may say it, and no other node is tried unless this one's disk was at fault. A procedure
- * that blocks cannot be made to stop, so it keeps its executor. Those of its calls that find no
- * other are sent elsewhere: they have not even been looked up, and may be resends of Committed
- * writes.
+ * follower may say it, and no other node is tried unless this one may be at fault. A procedure that
+ * blocks cannot be made to stop, so it keeps its executor. Those of its calls that find no other
+ * are sent elsewhere: they have not even been looked up, and may be resends of Committed writes.
  */
 final class Watchdog {
   private static final long LEAST_PAUSE_NANOS = 100_000_000;
@@ -75,7 +74,7 @@ final class Watchdog {
 
   /** Returns whether the write has been refused, now or before, so that its run is worthless. */
   boolean refuseIfOverdue(Runner runner, Submission write, long nowNanos) {
-    if (!runner.overdue && nowNanos - write.startedNanos > limit.toNanos()) {
+    if (!runner.overdue && runner.reads.isOverdue(nowNanos - write.startedNanos, runner.inRun)) {
       runner.overdue = true;
       TidemarkException error = runner.reads.overdue(describe(write));
       note.accept(error.getMessage() + " for " + write.request.caller().name());

@@ -19,11 +19,14 @@ import io.tidemark.store.Store;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.View;
+import io.tidemark.store.os.RunMeter;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
+import io.tidemark.store.txn.RunClock;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Preparer;
+import io.tidemark.store.txn.time.RunningClock;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -40,10 +43,24 @@ class WatchdogTest {
   private long nanos;
   private Duration eachRead = Duration.ZERO;
   private final List<ErrorCode> refusals = new ArrayList<>();
+  private final RunningClock sampler = new RunningClock(() -> nanos);
+  private boolean isSampled;
+  private final RunClock clock =
+      new RunClock() {
+        @Override
+        public long getAsLong() {
+          return nanos;
+        }
+
+        @Override
+        public RunMeter beginRun() {
+          return isSampled ? sampler.beginRun() : RunMeter.UNSAMPLED;
+        }
+      };
   private final Preparer preparer =
       new Preparer(
           Catalog.of(List.of()),
-          TransactionOptions.DEFAULT.withClocks(InstantSource.system(), () -> nanos));
+          TransactionOptions.DEFAULT.withClocks(InstantSource.system(), clock));
   private final Runner runner =
       new Runner(
           null,
@@ -129,6 +146,21 @@ class WatchdogTest {
     run(null, tx -> read(tx, 6));
 
     assertThat(refusals).containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
+  void aCallThatHasHadNextToNoProcessorTimeIsLeftToRun() {
+    isSampled = true;
+    run(
+        null,
+        _ -> {
+          while (nanos < 2 * preparer.timeLimit().toNanos()) {
+            nanos += sampler.tick();
+            watchdog.check(List.of(runner), nanos);
+          }
+        });
+
+    assertThat(refusals).isEmpty();
   }
 
   @Test

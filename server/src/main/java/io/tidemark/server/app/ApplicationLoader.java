@@ -1,5 +1,6 @@
 package io.tidemark.server.app;
 
+import io.tidemark.store.os.ForeignFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Loads an application's jars from memory, through the {@link ClassRewriter}. */
 final class ApplicationLoader extends URLClassLoader {
-  static final String NAME = "applications";
+  static final String NAME = ForeignFailure.JAR_LOADER;
 
   private final List<Path> files;
   private volatile Reference<List<JarInMemory>> lastRead = new WeakReference<>(null);

@@ -48,6 +48,8 @@ final class ClassRewriter implements CodeTransform {
   private static final ClassDesc EXITS = ClassDesc.of(Exits.class.getName());
   private static final ClassDesc METHOD = ClassDesc.of(Method.class.getName());
 
+  private static final ClassDesc RUNNABLE = ClassDesc.of(Runnable.class.getName());
+
   /** No method up to this length outgrows its jumps. */
   private static final int SAFE_BYTES = 24_000;
 
@@ -111,15 +113,7 @@ final class ClassRewriter implements CodeTransform {
       case ReturnInstruction end when isInitialiser ->
           code.invokestatic(BRAKE, "leaveInitialiser", MTD_void).with(end);
       case InvokeInstruction call -> rewriteCall(code, call);
-      case InvokeDynamicInstruction site
-          when site.bootstrapArgs().stream().anyMatch(Exits::isExit) ->
-          code.invokedynamic(
-              site.invokedynamic()
-                  .asSymbol()
-                  .withArgs(
-                      site.bootstrapArgs().stream()
-                          .map(ClassRewriter::withoutExit)
-                          .toArray(ConstantDesc[]::new)));
+      case InvokeDynamicInstruction site -> rewriteSite(code, site);
       default -> code.with(element);
     }
     seen.add(element);
@@ -168,6 +162,26 @@ final class ClassRewriter implements CodeTransform {
           .invokestatic(EXITS, "refuseIfExit", MethodTypeDesc.of(CD_void, CD_MethodHandle));
     } else {
       code.with(call);
+    }
+  }
+
+  /** A thread whose whole task is a reference to another's method must still show as the jar's. */
+  private void rewriteSite(CodeBuilder code, InvokeDynamicInstruction site) {
+    if (site.bootstrapArgs().stream().anyMatch(Exits::isExit)) {
+      code.invokedynamic(
+          site.invokedynamic()
+              .asSymbol()
+              .withArgs(
+                  site.bootstrapArgs().stream()
+                      .map(ClassRewriter::withoutExit)
+                      .toArray(ConstantDesc[]::new)));
+    } else {
+      code.with(site);
+    }
+    if (mayGrow
+        && site.typeSymbol().returnType().equals(RUNNABLE)
+        && site.bootstrapMethod().methodName().equals("metafactory")) {
+      code.invokestatic(BRAKE, "obeying", MethodTypeDesc.of(RUNNABLE, RUNNABLE));
     }
   }
 

@@ -5,6 +5,8 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
 import io.tidemark.store.app.InBulk;
 import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.os.ForeignFailure;
+import io.tidemark.store.os.HeapShortage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stands between the node's threads and one function of an application. Whatever that does, the
- * thread comes back within the time limit, with a result or a {@link RuntimeException}.
+ * thread comes back within the time limit, with a result or one of Tidemark's own exceptions.
  *
  * <p>A function that is slow or overruns is {@linkplain Suspensions refused for a while}.
  * Thread-safe. See journal/application-guard.md.
@@ -80,6 +82,9 @@ public final class Guard {
       return run.await(limit);
     } catch (TimeoutException e) {
       noteOverdue(run);
+      if (run.wasHeldUp()) {
+        throw TidemarkException.unavailable("this node was too busy to finish " + name);
+      }
       isCharged &= suspensions.suspend(argument.get()); // Many readers may have met the same row.
       throw report("overran its time limit of " + limit.toMillis() + " ms", e);
     } catch (ExecutionException e) {
@@ -90,8 +95,13 @@ public final class Guard {
       if (thrown instanceof RuntimeException answer && isNoFault(answer)) {
         throw answer;
       }
-      TidemarkException failure = report("threw " + thrown.getClass().getName(), thrown);
-      throw thrown instanceof RuntimeException unchecked ? unchecked : failure;
+      if (HeapShortage.isBehind(thrown)) {
+        throw TidemarkException.unavailable("this node had no room for " + name);
+      }
+      TidemarkException failure = report("threw " + ForeignFailure.nameOf(thrown), thrown);
+      throw thrown instanceof TidemarkException refusal && refusal.code() != ErrorCode.UNKNOWN
+          ? refusal
+          : failure;
     } finally {
       long slowNanos = run.slowNanos();
       if (isCharged && slowNanos > 0) {

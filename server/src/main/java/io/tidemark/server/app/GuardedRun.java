@@ -9,11 +9,10 @@ import io.tidemark.store.os.Brake;
 import io.tidemark.store.os.ContextLoader;
 import io.tidemark.store.os.ForeignFailure;
 import io.tidemark.store.os.ProcessorWait;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
+import io.tidemark.store.os.ThreadCharge;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
@@ -49,11 +48,13 @@ final class GuardedRun<T extends @Nullable Object> {
                   new SynchronousQueue<>(),
                   Thread.ofPlatform().daemon().name("application").factory()));
 
-  private static final ThreadMXBean USAGE = ManagementFactory.getThreadMXBean();
+  /** Reads that have gone on for this many time limits are given up, however starved they were. */
+  private static final int MOST_LIMITS_READING = 50;
+
   private static final long POLL_NANOS = Duration.ofMillis(10).toNanos();
 
   /** What only the running thread can make. */
-  private record Begun(ProcessorWait processorWait, Brake brake) {}
+  private record Begun(ProcessorWait processorWait, @Nullable Path task, Brake brake) {}
 
   private final FutureTask<T> result;
   private final BlockingQueue<FutureTask<?>> errands = new LinkedTransferQueue<>();
@@ -67,22 +68,22 @@ final class GuardedRun<T extends @Nullable Object> {
   /** The time of the polls that ended in a read, by the clock. */
   private long readingNanos;
 
-  /** What the running thread had used at the last poll that it spent by itself. */
-  private long processorNanos = Long.MAX_VALUE;
+  /** Null until the running thread has spent a poll by itself. */
+  private @Nullable ThreadCharge charge;
+
+  private boolean wasHeldUp;
 
   GuardedRun(ClassLoader loader, Function<GuardedRun<?>, T> code) {
     result =
         new FutureTask<>(
             () -> {
               var brake = new Brake();
-              begun = new Begun(ProcessorWait.fromNow(), brake);
+              begun = new Begun(ProcessorWait.fromNow(), ProcessorWait.ownTask(), brake);
               try (var _ = ContextLoader.use(loader)) {
                 return code.apply(this);
               } catch (Throwable thrown) {
-                Optional<ForeignFailure> standIn = ForeignFailure.insteadOf(thrown);
-                if (standIn.isPresent()) {
-                  throw standIn.get();
-                }
+                Throwable harmless = ForeignFailure.describable(thrown);
+                Throwables.throwIfUnchecked(harmless);
                 throw thrown;
               } finally {
                 brake.end();
@@ -116,7 +117,10 @@ final class GuardedRun<T extends @Nullable Object> {
           long sliceNanos = Math.min(System.nanoTime() - startNanos, SLICE_NANOS);
           charge(run, sliceNanos, errand != null);
           watchHeap(run.brake);
-          if (hasUsedUp(limit, run, readersWait)) {
+          wasHeldUp =
+              readingNanos > MOST_LIMITS_READING * limit.toNanos()
+                  || (charge != null && charge.isHeldUp(limit));
+          if (wasHeldUp || hasUsedUp(limit, run, readersWait)) {
             leave(); // First, as what it returns after an interrupt may be wrong.
             Thread.ofVirtual().start(() -> windDown(run.brake, limit));
             throw new TimeoutException();
@@ -131,6 +135,11 @@ final class GuardedRun<T extends @Nullable Object> {
     }
   }
 
+  /** After a timeout: whether the node may be to blame for it. */
+  boolean wasHeldUp() {
+    return wasHeldUp;
+  }
+
   /** After the wait: what the function itself took, or zero if one pause could explain that. */
   long slowNanos() {
     return ownNanos > SLICE_NANOS ? ownNanos : 0;
@@ -141,9 +150,10 @@ final class GuardedRun<T extends @Nullable Object> {
       readingNanos += sliceNanos;
       return;
     }
-    long before = processorNanos;
-    processorNanos = USAGE.getThreadCpuTime(run.brake.threadId());
-    long charged = run.processorWait.chargedForLast(sliceNanos, processorNanos - before);
+    if (charge == null) {
+      charge = new ThreadCharge(run.brake.threadId(), run.task);
+    }
+    long charged = charge.sample(sliceNanos);
     if (errands.isEmpty()) { // Otherwise it may be waiting for this thread.
       ownNanos += charged;
     }

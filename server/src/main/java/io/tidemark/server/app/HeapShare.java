@@ -2,12 +2,14 @@ package io.tidemark.server.app;
 
 import com.sun.management.ThreadMXBean;
 import io.tidemark.store.os.Brake;
+import io.tidemark.store.os.HeapShortage;
 import java.lang.management.ManagementFactory;
 
 /**
  * Keeps one run of an application's code from filling the heap. Only a collection tells what a run
  * keeps from its garbage. So one that allocates much in a heap that looks full must wait for a
- * collection, and fails if the heap is still full. One thread at a time may look.
+ * collection, and fails if the heap is still full. It is blamed only if it can have filled the
+ * heap. One thread at a time may look.
  */
 public final class HeapShare {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -54,7 +56,7 @@ public final class HeapShare {
   private void requireRoom() {
     isStopped = isStopped || staysFull();
     if (isStopped) {
-      throw refusal();
+      throw refusal(allocatedBytes());
     }
     brake.withdrawOrder();
     awaitsAcquittal = false;
@@ -76,8 +78,11 @@ public final class HeapShare {
     return false;
   }
 
-  static OutOfMemoryError refusal() {
-    return new OutOfMemoryError("this run has left less than a quarter of the node's heap");
+  /** Code holds no more than it has allocated. If that is little, half of the heap is not its. */
+  static OutOfMemoryError refusal(long allocatedBytes) {
+    return allocatedBytes < Runtime.getRuntime().maxMemory() / 4
+        ? new HeapShortage()
+        : new OutOfMemoryError("this run has left less than a quarter of the node's heap");
   }
 
   private long allocatedBytes() {

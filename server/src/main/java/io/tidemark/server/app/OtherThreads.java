@@ -45,6 +45,9 @@ public final class OtherThreads implements AutoCloseable {
 
   private final AtomicLong refusals = new AtomicLong();
 
+  /** What the threads have counted since no run was long. */
+  private final AtomicLong recentBytes = new AtomicLong();
+
   /** What each of the threads had allocated when it last found room, or was first seen. */
   private final Map<Thread, Long> heededBytes = new ConcurrentHashMap<>();
 
@@ -67,6 +70,7 @@ public final class OtherThreads implements AutoCloseable {
       unheededBytes = countUnheeded();
     } else {
       unheededBytes = 0;
+      recentBytes.set(0);
       heededBytes.clear();
     }
   }
@@ -103,7 +107,7 @@ public final class OtherThreads implements AutoCloseable {
 
     long sum = 0;
     for (Thread thread : Arrays.copyOf(threads, all.enumerate(threads))) {
-      if (mayServeAJar(thread)) {
+      if (mayServeAJar(thread) || carriesVirtualThreads(thread)) {
         long bytes = THREADS.getThreadAllocatedBytes(thread.threadId());
         sum += Math.max(0, bytes - heededBytes.computeIfAbsent(thread, _ -> bytes));
       }
@@ -133,6 +137,11 @@ public final class OtherThreads implements AutoCloseable {
         .anyMatch(frame -> Objects.equals(loader, frame.getClassLoaderName()));
   }
 
+  /** Java counts what a virtual thread allocates only on the thread that carries it. */
+  private static boolean carriesVirtualThreads(Thread thread) {
+    return thread.getClass().getName().equals("jdk.internal.misc.CarrierThread");
+  }
+
   /** A thread has the context class loader of the code that made it. */
   private static boolean mayServeAJar(Thread thread) {
     boolean isCommon =
@@ -151,7 +160,9 @@ public final class OtherThreads implements AutoCloseable {
       }
     }
     if (refusals.get() != before) {
-      throw HeapShare.refusal();
+      // Nothing bounds what a virtual thread has allocated.
+      throw HeapShare.refusal(
+          Thread.currentThread().isVirtual() ? Long.MAX_VALUE : recentBytes.get());
     }
   }
 
@@ -178,6 +189,7 @@ public final class OtherThreads implements AutoCloseable {
       countedBytes = bytes;
       owedBytes += added;
       if (owedBytes >= betweenLooksBytes) {
+        recentBytes.addAndGet(owedBytes);
         // One of the node's own threads may pass through a jar's code, and must not fail there.
         if (mayServeAJar(Thread.currentThread()) || ForkJoinTask.inForkJoinPool()) {
           requireRoom();

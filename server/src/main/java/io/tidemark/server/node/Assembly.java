@@ -54,7 +54,6 @@ import io.tidemark.store.app.DeployedCatalogs;
 import io.tidemark.store.engine.rocks.UnusableState;
 import io.tidemark.store.history.History;
 import io.tidemark.store.tree.TreeLimits;
-import io.tidemark.store.txn.RunClock;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.txn.time.RunningClock;
@@ -166,7 +165,7 @@ final class Assembly implements AutoCloseable {
       var options =
           TransactionOptions.DEFAULT
               .withRequestRetention(config.budget().requestRetention())
-              .withClocks(clock, RunClock.of(running::nowNanos, running::roughNanos))
+              .withClocks(clock, running)
               .withWallClockDoubt(clock::doubt)
               .withUndatedIdsRefusedTo(undatedIds::refuses)
               .withOnlyRelease(() -> isOnlyRelease)

@@ -32,6 +32,8 @@ final class CallWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CallWatcher.class);
   private static final long LOOK_NANOS = Duration.ofMillis(10).toNanos();
 
+  private static final long ABANDONED_NANOS = Duration.ofMinutes(10).toNanos();
+
   /** When a run was first seen, and what it has allocated since. */
   private record FirstSeen(long nanos, HeapShare heap, OtherThreads.Reading others) {}
 
@@ -48,6 +50,12 @@ final class CallWatcher implements AutoCloseable {
   private final DutyLoop saver;
 
   private Map<RunningCall, FirstSeen> seen = Map.of();
+
+  /**
+   * The calls that ran out of time while other threads were filling the heap, and until when they
+   * stay suspects. Those threads go on when the run is given up.
+   */
+  private final Map<String, Long> abandoned = new HashMap<>();
 
   CallWatcher(
       CallMonitor monitor,
@@ -84,6 +92,9 @@ final class CallWatcher implements AutoCloseable {
     Set<String> threats = new HashSet<>();
     List<RunningCall> calls = monitor.running();
     otherThreads.look(calls.stream().anyMatch(seen::containsKey));
+    abandoned.values().removeIf(untilNanos -> nowNanos > untilNanos);
+    greedy.addAll(abandoned.keySet());
+    threats.addAll(abandoned.keySet());
     for (RunningCall call : calls) {
       FirstSeen first =
           Objects.requireNonNullElseGet(
@@ -98,12 +109,15 @@ final class CallWatcher implements AutoCloseable {
           threats.add(call.fingerprint());
         }
       }
-      if (call.hasUsedUp(
-          timeLimit.multipliedBy(Brake.TIME_LIMITS_BEFORE_A_STOP), nowNanos - first.nanos())) {
+      long elapsedNanos = nowNanos - first.nanos();
+      boolean isOverdue = call.hasUsedUp(timeLimit, elapsedNanos);
+      if (mayUseOthers && call.hasUsedUp(timeLimit.dividedBy(10).multipliedBy(9), elapsedNanos)) {
+        abandoned.put(call.fingerprint(), nowNanos + ABANDONED_NANOS);
+      }
+      if (isOverdue && elapsedNanos > timeLimit.toNanos() * Brake.TIME_LIMITS_BEFORE_A_STOP) {
         call.brake().stop();
       }
-      if (call.hasUsedUp(timeLimit, nowNanos - first.nanos())
-          && call.kind() != RunningCall.Kind.FIRST_RUN) {
+      if (isOverdue && call.kind() != RunningCall.Kind.FIRST_RUN) {
         call.brake().interrupt();
         warn("Procedure {} is past its time limit, for {}", call.procedure(), call.caller().name());
       }

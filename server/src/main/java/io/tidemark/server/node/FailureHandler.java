@@ -1,6 +1,7 @@
 package io.tidemark.server.node;
 
 import io.tidemark.server.app.OtherThreads;
+import io.tidemark.store.os.ForeignFailure;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,7 @@ record FailureHandler(Consumer<Throwable> reaction, Runnable halt)
       if (isTheNodes) {
         failed(failure);
       } else {
-        LOG.warn("An application's own thread has failed", failure);
+        LOG.warn("An application's own thread has failed", ForeignFailure.describable(failure));
       }
     }
   }

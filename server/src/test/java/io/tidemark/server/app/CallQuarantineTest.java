@@ -8,6 +8,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.log.disk.FileDisk;
+import io.tidemark.store.os.RunMeter;
 import io.tidemark.store.watch.RunningCall;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,7 +30,12 @@ class CallQuarantineTest {
   private static RunningCall call(String requestId) {
     var bank = new Principal("bank", Role.MEMBER);
     return new RunningCall(
-        "hog", Bytes.utf8("{}"), bank, Bytes.utf8(requestId), RunningCall.Kind.FIRST_RUN);
+        "hog",
+        Bytes.utf8("{}"),
+        bank,
+        Bytes.utf8(requestId),
+        RunningCall.Kind.FIRST_RUN,
+        RunMeter.UNSAMPLED);
   }
 
   private static void assertRuns(CallQuarantine node, RunningCall call) {

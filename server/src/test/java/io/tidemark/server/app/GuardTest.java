@@ -3,8 +3,10 @@ package io.tidemark.server.app;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.os.Scheduler;
 import java.nio.file.Path;
@@ -19,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class GuardTest {
   private static final ClassLoader LOADER = ClassLoader.getSystemClassLoader();
@@ -103,9 +106,52 @@ class GuardTest {
                       _ -> {
                         throw thrown;
                       }))
-          .isInstanceOf(RuntimeException.class)
+          .isInstanceOf(TidemarkException.class)
+          .cause()
           .hasMessageContainingAll(thrown.getClass().getName(), "StackOverflowError")
           .hasNoCause();
+    }
+  }
+
+  @Test
+  void aFunctionThatHasAllocatedLittleIsNotBlamedForAFullHeap() {
+    assertThat(refusalAfter(2 * MemoryAllowance.SUSPECT_BYTES)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(patient.fault()).isEmpty();
+
+    assertThat(refusalAfter(Runtime.getRuntime().maxMemory() / 2))
+        .isEqualTo(ErrorCode.PROCEDURE_FAILED);
+  }
+
+  private ErrorCode refusalAfter(long allocatedBytes) {
+    Function<GuardedRun<?>, Boolean> stopped =
+        _ -> {
+          throw HeapShare.refusal(allocatedBytes);
+        };
+    return catchThrowableOfType(TidemarkException.class, () -> patient.call(LOADER, stopped))
+        .code();
+  }
+
+  @Test
+  void aJarsExceptionIsAskedForItsMessageOnlyOnce(@TempDir Path folder) throws Exception {
+    String source =
+        """
+        public class Fickle extends RuntimeException {
+          private final java.util.Iterator<String> words = java.util.List.of("no").iterator();
+          public String getMessage() { return words.next(); }
+        }
+        """;
+    try (var loader = ApplicationLoaderTest.load(folder, "Fickle", source)) {
+      var fickle = (RuntimeException) loader.loadClass("Fickle").getConstructor().newInstance();
+
+      assertThatThrownBy(
+              () ->
+                  patient.call(
+                      LOADER,
+                      _ -> {
+                        throw new IllegalStateException("outer", fickle);
+                      }))
+          .hasMessage("f threw java.lang.IllegalStateException")
+          .hasStackTraceContaining("Fickle: no");
     }
   }
 
@@ -186,7 +232,8 @@ class GuardTest {
       try {
         results.addAll(
             patient.callForFirstOf(LOADER, numbers.subList(results.size(), 4), n -> 6 / n));
-      } catch (ArithmeticException e) {
+      } catch (TidemarkException e) {
+        assertThat(e).hasCauseInstanceOf(ArithmeticException.class);
         results.add("failed");
       }
     }

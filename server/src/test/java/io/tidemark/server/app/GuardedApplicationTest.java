@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.EventType;
@@ -191,7 +193,11 @@ class GuardedApplicationTest {
     for (String name : functions()) {
       GuardedApplication shop = guarded(() -> sneak(thrown));
 
-      assertThatThrownBy(function(name, shop)::run, name).isInstanceOf(RuntimeException.class);
+      assertThatThrownBy(function(name, shop)::run, name)
+          .isInstanceOfSatisfying(
+              TidemarkException.class,
+              refusal -> assertThat(refusal.code()).isEqualTo(ErrorCode.PROCEDURE_FAILED))
+          .hasMessageNotContaining("secret");
 
       assertThat(shop.faults())
           .singleElement()

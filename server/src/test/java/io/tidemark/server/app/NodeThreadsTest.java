@@ -56,6 +56,31 @@ class NodeThreadsTest {
     assertThat(judgeInAProcedure(start, jar -> jar.execute(this::fail))).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Thread.ofPlatform().inheritInheritableThreadLocals(false).uncaughtExceptionHandler(judge).start(none::remove);",
+        "ForkJoinPool.commonPool().execute(() -> Thread.ofVirtual().uncaughtExceptionHandler(judge).start(none::remove));"
+      })
+  void soIsOneWhoseWholeTaskIsAMethodOfTheJdk(String start) throws Exception {
+    String declared =
+        "var none = new java.util.ArrayDeque<String>(); var judge = (Thread.UncaughtExceptionHandler) given;";
+
+    assertThat(judgeInAProcedure(declared + start, jar -> jar.execute(new Judge()))).isTrue();
+  }
+
+  private final class Judge implements Runnable, Thread.UncaughtExceptionHandler {
+    @Override
+    public void run() {
+      fail();
+    }
+
+    @Override
+    public void uncaughtException(Thread thread, Throwable failure) {
+      run();
+    }
+  }
+
   static Stream<ThreadFactory> factories() {
     return Stream.of(
         Thread::new,

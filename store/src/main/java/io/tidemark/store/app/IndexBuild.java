@@ -7,6 +7,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.Reader;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.Declaration;
@@ -15,6 +16,7 @@ import io.tidemark.store.StoredTable;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.os.ForeignFailure;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
@@ -212,8 +214,10 @@ record IndexBuild(String application, Table table, IndexSpace entries) {
     try {
       return entries.entry(key, value);
     } catch (RuntimeException | LinkageError | StackOverflowError | AssertionError e) {
-      String what = "index %s threw %s".formatted(name(), e.getClass().getName());
-      String message = Ascii.truncate(Objects.toString(e.getMessage(), "no message"), 300, "...");
+      // A node's guard reports what a jar threw as the cause of a refusal.
+      Throwable own = e instanceof TidemarkException && e.getCause() != null ? e.getCause() : e;
+      String what = "index %s threw %s".formatted(name(), ForeignFailure.nameOf(own));
+      String message = Ascii.truncate(Objects.toString(own.getMessage(), "no message"), 300, "...");
       String printable = CharMatcher.inRange(' ', '~').negate().replaceFrom(message, '?');
       throw new BadRow(what + Deployment.Refusal.ON_ROW + key + ": " + printable, e);
     }

@@ -30,7 +30,6 @@ import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.RunClock;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
@@ -143,7 +142,7 @@ public final class EmbeddedStore implements AutoCloseable {
           ticker,
           code,
           TransactionOptions.DEFAULT
-              .withClocks(clock, RunClock.of(ticker::nowNanos, ticker::roughNanos))
+              .withClocks(clock, ticker)
               .withRequestRetention(options.requestRetention()));
     } catch (RuntimeException e) {
       ticker.close();

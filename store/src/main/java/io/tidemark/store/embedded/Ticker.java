@@ -1,5 +1,7 @@
 package io.tidemark.store.embedded;
 
+import io.tidemark.store.os.RunMeter;
+import io.tidemark.store.txn.RunClock;
 import io.tidemark.store.txn.time.RunningClock;
 import java.util.concurrent.locks.LockSupport;
 
@@ -7,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
  * Keeps a {@link RunningClock} going, on a thread of its own. Calls can outlast its closing, so the
  * time then goes on, pauses included.
  */
-final class Ticker implements AutoCloseable {
+final class Ticker implements RunClock, AutoCloseable {
   private final RunningClock clock = new RunningClock(System::nanoTime);
   private volatile long offsetNanos;
   private volatile boolean closed;
@@ -16,16 +18,28 @@ final class Ticker implements AutoCloseable {
     Thread.ofPlatform().daemon().name("running-clock").start(this::run);
   }
 
-  long nowNanos() {
+  @Override
+  public long getAsLong() {
     return closed ? System.nanoTime() + offsetNanos : clock.nowNanos();
   }
 
-  long roughNanos() {
-    return closed ? nowNanos() : clock.roughNanos();
+  @Override
+  public long roughNanos() {
+    return closed ? getAsLong() : clock.roughNanos();
+  }
+
+  @Override
+  public boolean isReal() {
+    return true;
+  }
+
+  @Override
+  public RunMeter beginRun() {
+    return closed ? RunMeter.UNSAMPLED : clock.beginRun();
   }
 
   private void run() {
-    while (!closed) {
+    while (!closed || clock.hasRuns()) {
       LockSupport.parkNanos(clock.tick());
       var _ = Thread.interrupted(); // The program may interrupt any thread, and parking would end.
     }
@@ -33,7 +47,7 @@ final class Ticker implements AutoCloseable {
 
   @Override
   public void close() {
-    offsetNanos = nowNanos() - System.nanoTime();
+    offsetNanos = getAsLong() - System.nanoTime();
     closed = true;
   }
 }

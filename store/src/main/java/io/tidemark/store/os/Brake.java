@@ -4,6 +4,7 @@ import com.google.common.collect.MapMaker;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -131,10 +132,23 @@ public final class Brake {
     }
   }
 
+  /** For a task that is none of a jar's code, such as a method of the JDK that it refers to. */
+  public static Runnable obeying(Runnable task) {
+    return () -> {
+      obey();
+      task.run();
+    };
+  }
+
   private static void carryOut(@Nullable Runnable order) {
     if (order != null && !INITIALISING.containsKey(Thread.currentThread())) {
       order.run();
     }
+  }
+
+  /** The ID of a thread that is initialising a jar's class, if any is. */
+  static OptionalLong anyInitialiser() {
+    return INITIALISING.keySet().stream().mapToLong(Thread::threadId).findAny();
   }
 
   public static void enterInitialiser() {

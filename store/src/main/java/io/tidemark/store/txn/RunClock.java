@@ -1,6 +1,6 @@
 package io.tidemark.store.txn;
 
-import io.tidemark.store.os.ProcessorWait;
+import io.tidemark.store.os.RunMeter;
 import java.util.function.LongSupplier;
 
 /** The nanoseconds by which procedures are timed. */
@@ -11,28 +11,13 @@ public interface RunClock extends LongSupplier {
     return getAsLong();
   }
 
-  /** Begins to count the calling thread's wait for a processor, unless this time is made up. */
-  default ProcessorWait processorWaitFromNow() {
-    return ProcessorWait.NONE;
+  /** Whether the time is real, so that a run may have been kept from using it. */
+  default boolean isReal() {
+    return false;
   }
 
-  /** A clock that follows the real time. */
-  static RunClock of(LongSupplier exact, LongSupplier rough) {
-    return new RunClock() {
-      @Override
-      public long getAsLong() {
-        return exact.getAsLong();
-      }
-
-      @Override
-      public long roughNanos() {
-        return rough.getAsLong();
-      }
-
-      @Override
-      public ProcessorWait processorWaitFromNow() {
-        return ProcessorWait.fromNow();
-      }
-    };
+  /** Begins to meter a run on the calling thread. */
+  default RunMeter beginRun() {
+    return RunMeter.UNSAMPLED;
   }
 }

@@ -5,7 +5,7 @@ import com.google.common.hash.Hashing;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.store.os.Brake;
-import io.tidemark.store.os.ProcessorWait;
+import io.tidemark.store.os.RunMeter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Objects;
@@ -26,11 +26,17 @@ public final class RunningCall {
   private final @Nullable Bytes requestId;
   private final Kind kind;
   private final Brake brake = new Brake();
-  private volatile ProcessorWait processorWait = ProcessorWait.NONE;
+  private final RunMeter meter;
 
   /** Make it on the thread that runs the procedure. */
   public RunningCall(
-      String procedure, Bytes arguments, Principal caller, @Nullable Bytes requestId, Kind kind) {
+      String procedure,
+      Bytes arguments,
+      Principal caller,
+      @Nullable Bytes requestId,
+      Kind kind,
+      RunMeter meter) {
+    this.meter = meter;
     this.procedure = procedure;
     this.arguments = arguments;
     this.caller = caller;
@@ -50,13 +56,8 @@ public final class RunningCall {
     return kind;
   }
 
-  /** Leaves this wait out of the time that the run is charged. */
-  public void discount(ProcessorWait wait) {
-    processorWait = wait;
-  }
-
   public boolean hasUsedUp(Duration limit, long elapsedNanos) {
-    return processorWait.exceeds(elapsedNanos, limit);
+    return meter.isOverdue(elapsedNanos, limit);
   }
 
   public Brake brake() {

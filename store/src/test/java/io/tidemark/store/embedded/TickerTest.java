@@ -12,8 +12,8 @@ class TickerTest {
     var ticker = new Ticker();
     ticker.close();
 
-    long closedNanos = ticker.nowNanos();
-    while (ticker.nowNanos() - closedNanos < Duration.ofSeconds(1).toNanos()) {
+    long closedNanos = ticker.getAsLong();
+    while (ticker.getAsLong() - closedNanos < Duration.ofSeconds(1).toNanos()) {
       Thread.sleep(10);
     }
   }

@@ -1,6 +1,7 @@
 package io.tidemark.store.txn.execute;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.json.StoredReads;
 import io.tidemark.store.IndexSpace;
 import io.tidemark.store.StoredTable;
 import io.tidemark.store.window.StoredKey;
@@ -14,7 +15,10 @@ final class IndexUpdates {
   /** A row's entry in one index, before and after. */
   private record Move(@Nullable StoredKey from, @Nullable StoredKey to) {
     static Move in(IndexSpace index, Bytes key, byte @Nullable [] before, byte @Nullable [] after) {
-      return new Move(index.entry(key, before), index.entry(key, after));
+      // An extractor may read any part of a row, and is not what writes it.
+      try (var _ = new StoredReads(/* areWanted= */ false)) {
+        return new Move(index.entry(key, before), index.entry(key, after));
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
+import io.tidemark.api.json.StoredReads;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Decline;
 import io.tidemark.api.procedure.Procedure;
@@ -31,6 +32,7 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.audit.AuditedCalls;
 import io.tidemark.store.txn.execute.Prepared.Ending;
+import io.tidemark.store.txn.fields.ErasedFields;
 import io.tidemark.store.txn.flat.FlatRun;
 import io.tidemark.store.txn.flat.FlatRunWriter;
 import io.tidemark.store.txn.flat.RunBytes;
@@ -47,6 +49,7 @@ import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.Lineage;
 import io.tidemark.store.window.StoredKey;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -357,6 +360,7 @@ public final class Preparer {
                 Duration.ofSeconds(1));
         var context =
             new TransactionContext(catalogs, options, attempt, snapshot, newReadTimer(), predicted);
+        var _ = context.finish();
         return prepared(attempt, context, snapshot, new Ending.Failed(blocked, null));
       }
       attempt.moveOnTo(wallMillis());
@@ -510,7 +514,7 @@ public final class Preparer {
   private @Nullable Object operate(
       Operation operation, TransactionContext context, Snapshot snapshot, RunningCall.Kind kind) {
     Object returned = null;
-    try {
+    try (var bound = new StoredReads(kind != RunningCall.Kind.QUERY)) {
       switch (operation) {
         case Operation.Call call ->
             returned = call(context.procedure(call.procedure()), call, context, kind);
@@ -521,6 +525,11 @@ public final class Preparer {
         case Operation.Shipped _ -> throw new IllegalStateException("a shipped run is run again");
       }
       context.runLastSteps();
+      List<StoredReads.Read> reads = bound.soFar();
+      if (!reads.isEmpty()) {
+        ReadWriteSet run = context.readWriteSet();
+        ErasedFields.requireNone(reads, run.accesses(), run::replacedBy);
+      }
     } catch (RuntimeException e) {
       context.requireIntact();
       throw e;

@@ -206,6 +206,14 @@ final class ReadWriteSet implements StoredReader {
                         value, value.length - end.length, value.length, end, 0, end.length));
   }
 
+  /** The value that a write replaces, or null if the run cannot have read it. */
+  byte @Nullable [] replacedBy(KeyAccess write) {
+    if (isSetting(write.key) || !scannedValues.isEmpty()) { // Those reads leave no access.
+      fetch(write);
+    }
+    return write.seen;
+  }
+
   /** Ends the run. A small request can read a lot, and thousands of them may wait at once. */
   void shrink() {
     if (bytesRead > KEPT_BYTES) {

@@ -10,6 +10,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.os.ForeignFailure;
+import io.tidemark.store.os.HeapShortage;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import java.time.Duration;
@@ -33,11 +34,12 @@ final class RunFailures {
         : "the transaction";
   }
 
-  TidemarkException refusal(Request request, TransactionContext run, Throwable thrown) {
+  TidemarkException refusal(Request request, TransactionContext run, Throwable original) {
+    Throwable thrown = ForeignFailure.describable(original);
     ReadWriteSet read = run.readWriteSet();
     String callee = run.failedCallee();
     String what = nameOf(request) + (callee == null ? "" : " called " + callee + ", which");
-    String fault = "threw " + thrown.getClass().getName();
+    String fault = "threw " + ForeignFailure.nameOf(thrown);
     if (thrown instanceof TidemarkException refusal && refusal.code() != ErrorCode.UNKNOWN) {
       if (refusal.malformedInput().filter(read::showed).isPresent()) {
         fault = "could not decode a stored row";
@@ -49,6 +51,10 @@ final class RunFailures {
       }
     }
     log(request, thrown);
+    if (HeapShortage.isBehind(thrown)) {
+      return TidemarkException.unavailable("this node had no room for " + nameOf(request))
+          .withCause(thrown);
+    }
     if (thrown instanceof OutOfMemoryError && run.lackedIndex()) {
       // The rebuild takes much of the heap, and the run has to read far more than it would.
       return TidemarkException.unavailable(
@@ -57,7 +63,7 @@ final class RunFailures {
     }
     // The exception's own message stays in the log: it may hold what the caller must not read.
     TidemarkException refusal =
-        thrown instanceof EngineException
+        original instanceof EngineException
             ? TidemarkException.unavailable("this node could not read its disk")
             : new TidemarkException(
                 ErrorCode.PROCEDURE_FAILED,
@@ -79,8 +85,7 @@ final class RunFailures {
   private void log(Request request, Throwable thrown) {
     String what = nameOf(request);
     if (logRates.get(what, _ -> RateLimiter.create(1)).tryAcquire()) {
-      LOG.warn(
-          "{} failed for {}", what, request.caller().name(), ForeignFailure.describable(thrown));
+      LOG.warn("{} failed for {}", what, request.caller().name(), thrown);
     }
   }
 }

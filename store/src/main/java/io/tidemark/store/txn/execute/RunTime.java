@@ -5,7 +5,7 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.procedure.LedgerTime;
 import io.tidemark.api.procedure.Procedure;
-import io.tidemark.store.os.ProcessorWait;
+import io.tidemark.store.os.RunMeter;
 import io.tidemark.store.os.StackRoom;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.TransactionOptions;
@@ -34,9 +34,9 @@ final class RunTime implements ReadWriteSet.Progress {
   private final ReadTimer reads;
   private final long nowMillis;
   private final long startNanos;
+  private final RunMeter meter;
   private @Nullable Reach reach;
   private @Nullable RunningCall running;
-  private ProcessorWait processorWait = ProcessorWait.NONE;
   private int steps;
   private long expiryMillis = RunHeader.NEVER;
   private long earliestMillis;
@@ -50,9 +50,7 @@ final class RunTime implements ReadWriteSet.Progress {
     this.reads = reads;
     this.nowMillis = attempt.millis;
     this.startNanos = options.nanoClock().getAsLong();
-    if (attempt.isEmbedded) { // No other store could run it sooner.
-      processorWait = options.nanoClock().processorWaitFromNow();
-    }
+    this.meter = reads.beginRun();
   }
 
   /** For a query, whose version is not the newest just because it runs now. */
@@ -67,15 +65,12 @@ final class RunTime implements ReadWriteSet.Progress {
 
   /** Shows the procedure that is about to begin to the monitor, if there is one. */
   void begin(Procedure<?> procedure, Bytes arguments, RunningCall.Kind kind) {
-    if (kind == RunningCall.Kind.QUERY) {
-      processorWait = options.nanoClock().processorWaitFromNow();
-    }
     CallMonitor monitor = attempt.preparer.monitor();
     if (monitor != null) {
       Request request = attempt.request;
       var call =
-          new RunningCall(procedure.name(), arguments, request.caller(), request.requestId(), kind);
-      call.discount(processorWait);
+          new RunningCall(
+              procedure.name(), arguments, request.caller(), request.requestId(), kind, meter);
       monitor.begin(call);
       running = call;
     }
@@ -84,6 +79,7 @@ final class RunTime implements ReadWriteSet.Progress {
   /** Stops the clock, and returns how long the run took. */
   long finish() {
     runNanos = options.nanoClock().getAsLong() - startNanos;
+    meter.end();
     CallMonitor monitor = attempt.preparer.monitor();
     if (monitor != null && running != null) {
       monitor.end(running, runNanos);
@@ -168,7 +164,7 @@ final class RunTime implements ReadWriteSet.Progress {
   }
 
   void requireInTime(long elapsedNanos) {
-    if (processorWait.exceeds(elapsedNanos, options.timeLimit())) {
+    if (meter.isOverdue(elapsedNanos, options.timeLimit())) {
       throw reads.overdue(RunFailures.nameOf(attempt.request));
     }
   }

@@ -4,16 +4,18 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
+import io.tidemark.store.os.RunMeter;
 import io.tidemark.store.txn.TransactionOptions;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Times one run's reads of the store, to tell a procedure that is too slow from a disk that has
- * stalled or an index that is not built yet. The first is the request's final answer, and the
- * others say nothing of the request. The run's thread reads through it, and any thread may ask for
- * its verdict.
+ * stalled, a node that is too busy or an index that is not built yet. The first is the request's
+ * final answer, and the others say nothing of the request. The run's thread reads through it, and
+ * any thread may ask for its verdict.
  */
 public final class ReadTimer {
   /** A read that takes longer is a stall. A working disk is slow only by the number of reads. */
@@ -29,8 +31,31 @@ public final class ReadTimer {
   private volatile long stalledNanos;
   private volatile boolean lackedIndex;
 
+  /** Null until the run begins. */
+  private final AtomicReference<@Nullable RunMeter> meter = new AtomicReference<>();
+
   public ReadTimer(TransactionOptions options) {
     this.options = options;
+  }
+
+  /** For the run's thread, which must end the meter. */
+  public RunMeter beginRun() {
+    RunMeter begun = options.nanoClock().beginRun();
+    meter.setRelease(begun);
+    return begun;
+  }
+
+  /**
+   * Whether the run is to be given up, though its thread is not asked.
+   *
+   * @param isBusy whether the thread has yet to hand the run in, even if that is over or not begun
+   */
+  public boolean isOverdue(long elapsedNanos, boolean isBusy) {
+    RunMeter run = meter.get();
+    return elapsedNanos > options.timeLimit().toNanos()
+        && (run == null
+            || run.isOverdue(elapsedNanos, options.timeLimit())
+            || (isBusy && !run.isSampling()));
   }
 
   /** The run has asked for an index of the record that this node is still building. */
@@ -47,6 +72,10 @@ public final class ReadTimer {
     if (lackedIndex) {
       return TidemarkException.unavailable(
           "this node is still indexing the record, and so was too slow for " + what);
+    }
+    RunMeter run = meter.get();
+    if (run == null ? options.nanoClock().isReal() : !run.isToBlame(options.timeLimit())) {
+      return TidemarkException.unavailable("this node was too busy to finish " + what);
     }
     long sinceNanos = readingSinceNanos.get();
     long stalled = stalledNanos + (sinceNanos == IDLE ? 0 : stallSince(sinceNanos));

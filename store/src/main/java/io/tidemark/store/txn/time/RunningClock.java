@@ -1,12 +1,15 @@
 package io.tidemark.store.txn.time;
 
+import io.tidemark.store.os.RunMeter;
+import io.tidemark.store.txn.RunClock;
 import java.util.function.LongSupplier;
 
 /**
  * The time for which this process has been running. It stands still while the whole process does,
- * which is no fault of a procedure that it times. One thread ticks it, and any may read it.
+ * which is no fault of a procedure that it times. One thread ticks it, and any may read it. Each
+ * tick samples the runs that are under way, for their {@link RunMeter}s.
  */
-public final class RunningClock {
+public final class RunningClock implements RunClock {
   /** With no tick for longer than this, the process is taken to stand still. */
   private static final long LONGEST_GAP_NANOS = 250_000_000;
 
@@ -19,6 +22,7 @@ public final class RunningClock {
   }
 
   private final LongSupplier clock;
+  private final RunMeter.Sampler sampler = new RunMeter.Sampler();
   private volatile Tick last;
 
   public RunningClock(LongSupplier clock) {
@@ -30,7 +34,27 @@ public final class RunningClock {
     return last.runningAt(clock.getAsLong());
   }
 
+  @Override
+  public long getAsLong() {
+    return nowNanos();
+  }
+
+  @Override
+  public boolean isReal() {
+    return true;
+  }
+
+  @Override
+  public RunMeter beginRun() {
+    return sampler.begin();
+  }
+
+  public boolean hasRuns() {
+    return sampler.hasRuns();
+  }
+
   /** The time of the last tick, which is far cheaper to read. */
+  @Override
   public long roughNanos() {
     return last.runningNanos;
   }
@@ -40,6 +64,7 @@ public final class RunningClock {
     Tick before = last;
     long nanos = clock.getAsLong();
     last = new Tick(nanos, before.runningAt(nanos));
+    sampler.sample(last.runningNanos - before.runningNanos);
     return TICK_NANOS;
   }
 }

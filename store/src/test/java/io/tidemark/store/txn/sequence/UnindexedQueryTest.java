@@ -16,6 +16,7 @@ import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.os.HeapShortage;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Preparer;
@@ -68,6 +69,13 @@ class UnindexedQueryTest {
     assertThat(refusal(new OutOfMemoryError(), true)).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(refusal(new OutOfMemoryError(), false)).isEqualTo(ErrorCode.PROCEDURE_FAILED);
     assertThat(refusal(new AssertionError(), true)).isEqualTo(ErrorCode.PROCEDURE_FAILED);
+  }
+
+  @Test
+  void aQueryMayBeAskedAgainIfOtherWorkHasFilledTheHeap() {
+    assertThat(refusal(new HeapShortage(), false)).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(refusal(new AssertionError(new HeapShortage()), false))
+        .isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   private static ErrorCode refusal(Error failure, boolean isBuilding) {

@@ -138,8 +138,7 @@ class RunningClockTest {
             }
             done.set(true);
           };
-      Future<T> answer =
-          reader.submit(() -> run.apply(RunClock.of(clock::nowNanos, clock::roughNanos), work));
+      Future<T> answer = reader.submit(() -> run.apply(clock, work));
       working.await();
       // The node's clock runs 25 times as fast as the real one.
       hog.execute(

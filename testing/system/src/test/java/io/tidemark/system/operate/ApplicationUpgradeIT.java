@@ -52,8 +52,7 @@ class ApplicationUpgradeIT {
       shell.ok("tidemark transfer-leader --dir c east-1");
       shell.ok("tidemark app activate --dir c " + second.substring(0, 12));
       assertIndexed(client);
-      assertThat(shell.ok("tidemark app activate --dir c " + first))
-          .contains("erases the fields of newer ones");
+      shell.ok("tidemark app activate --dir c " + first);
       assertIndexed(client);
 
       restart(cluster, "central-1");
