@@ -29,10 +29,13 @@ final class KeptPins {
       LOG.warn("{} is damaged. All history is kept until audits have had time to pin again", file);
       history.holdForForgottenPins();
     }
+    history.savePinsWith(this::save);
   }
 
-  /** Writes the file if a pin has begun or ended. Call it from one thread. */
-  void save() {
+  /**
+   * Writes the file if a pin has begun or ended. Pins that are asked for together share a write.
+   */
+  synchronized void save() {
     Set<OwnedPin> pins = history.lastingPins();
     if (pins.isEmpty()) {
       file.delete();

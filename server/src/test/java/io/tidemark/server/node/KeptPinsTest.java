@@ -6,7 +6,9 @@ import io.tidemark.api.TxId;
 import io.tidemark.log.disk.SimulatedDisk;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.History;
+import io.tidemark.store.history.Pin;
 import io.tidemark.store.history.PinLimits;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,17 @@ class KeptPinsTest {
     pins.save();
     restart().save();
     assertThat(history.oldestPinnedSeqno()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aPinOutlastsAPowerCutRightAfterItWasGranted() {
+    var _ = restart();
+    Pin pin = history.pin("north", TxId.ZERO, Duration.ofMinutes(1));
+
+    var _ = restart();
+
+    assertThat(history.renew("north", pin.id(), Duration.ofMinutes(1)).version())
+        .isEqualTo(pin.version());
   }
 
   private KeptPins restart() {

@@ -29,6 +29,7 @@ public final class History {
 
   private final Engine engine;
   private final Pins pins;
+  private volatile Runnable saver = () -> {};
 
   public History(Engine engine) {
     this(engine, PinLimits.DEFAULT, System::nanoTime);
@@ -96,7 +97,16 @@ public final class History {
 
   /** Pins a version. A zero lease asks for the default, and a long one is refused. */
   public Pin pin(String owner, TxId version, Duration lease) {
-    return ifKept(owner, pins.add(owner, version, lease));
+    Pin pin = ifKept(owner, pins.add(owner, version, lease));
+    if (!owner.startsWith(WORK_FOR)) {
+      saver.run();
+    }
+    return pin;
+  }
+
+  /** Has this store the {@link #lastingPins} before a new one is granted. */
+  public void savePinsWith(Runnable next) {
+    saver = next;
   }
 
   /** Starts the lease again. Fails if the pin has expired or the disk budget has overtaken it. */
