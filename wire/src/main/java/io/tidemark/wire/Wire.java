@@ -43,7 +43,12 @@ public final class Wire {
 
   /** What a write takes from its session's credit. */
   public static long writeCost(Request request) {
-    return request.getSerializedSize() + 512L;
+    return writeCost(request.getSerializedSize());
+  }
+
+  /** The same, for a write of this size. */
+  public static long writeCost(int requestBytes) {
+    return requestBytes + 512L;
   }
 
   /** A status whose replicas include those that only the log lists, and that have no address. */

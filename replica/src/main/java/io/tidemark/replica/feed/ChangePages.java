@@ -87,7 +87,7 @@ final class ChangePages implements FeedPages<FeedPage> {
 
   @Override
   public FeedPosition add(
-      DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
+      DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access, long pageBytes) {
     List<LoggedRow> rows = new ArrayList<>();
     List<LoggedRow> leftOut = new ArrayList<>();
     for (String table : span.tablesAfter(after)) {
@@ -123,7 +123,7 @@ final class ChangePages implements FeedPages<FeedPage> {
         FeedTransaction built = described.build();
         page.addTransactions(built);
         bytes += built.getSerializedSize();
-        if (bytes >= PAGE_BYTES) {
+        if (bytes >= pageBytes) {
           return FeedPosition.after(transaction.id());
         }
       }

@@ -61,7 +61,7 @@ final class EventPages implements FeedPages<EventPage> {
 
   @Override
   public FeedPosition add(
-      DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access) {
+      DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access, long pageBytes) {
     Optional<LoggedRow> barrier =
         leftOut.stream()
             .flatMap(each -> each.firstEvent(span, after, sight).stream())
@@ -79,7 +79,7 @@ final class EventPages implements FeedPages<EventPage> {
           page.addEvents(message);
           bytes += message.getSerializedSize();
           reached = event.row().position();
-          if (bytes >= PAGE_BYTES) {
+          if (bytes >= pageBytes) {
             return reached;
           }
         }

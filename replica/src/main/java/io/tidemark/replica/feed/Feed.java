@@ -239,10 +239,11 @@ public final class Feed<P extends Message> {
       }
       Viewer.Sight sight = viewer.lookAt(found.spans(), access, access.watermark().seqno());
       FeedPosition through = after;
+      long pageBytes = Math.clamp(host.pageBytes(), 1, FeedPages.PAGE_BYTES);
       long startNanos = host.nanoTime();
       for (DecodedSpan span : found.spans()) {
-        through = pages.add(span, through, sight, access);
-        if (pages.bytes() >= FeedPages.PAGE_BYTES
+        through = pages.add(span, through, sight, access, pageBytes);
+        if (pages.bytes() >= pageBytes
             || through.passedSeqno() < span.through().seqno()
             || host.nanoTime() - startNanos >= LONGEST_GATHERING_NANOS) {
           break;

@@ -46,6 +46,11 @@ public interface FeedHost extends Deadlines {
   /** False while the pages that the caller has not taken fill its share of the memory. */
   boolean hasRoom();
 
+  /** The size at which the next page should end, if memory is too short for a full one. */
+  default long pageBytes() {
+    return Long.MAX_VALUE;
+  }
+
   /** This node's log, continued backwards by the archive's. Only for {@link Lane#ARCHIVE}. */
   LogReader logWithArchive();
 

@@ -16,7 +16,7 @@ import io.tidemark.store.engine.EngineException;
  * @param <P> a page
  */
 interface FeedPages<P extends Message> {
-  /** A page ends with the transaction or the event that takes it past this size. */
+  /** A page ends with the transaction or the event that takes it past this size, at the latest. */
   int PAGE_BYTES = 1 << 20;
 
   /** Refuses a feed that names something which does not exist. It is called at the start. */
@@ -26,11 +26,12 @@ interface FeedPages<P extends Message> {
   Selection selection(ReadRights access, FeedPosition after);
 
   /**
-   * Adds what the span has after a place, until the page is full. Returns where it stopped. Before
-   * what is {@link LeftOut} it stops too, and throws if the page is empty, so that the reader has
-   * all that comes first.
+   * Adds what the span has after a place, until the page has {@code pageBytes}. Returns where it
+   * stopped. Before what is {@link LeftOut} it stops too, and throws if the page is empty, so that
+   * the reader has all that comes first.
    */
-  FeedPosition add(DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access);
+  FeedPosition add(
+      DecodedSpan span, FeedPosition after, Viewer.Sight sight, ReadRights access, long pageBytes);
 
   /** The size of what has been added to the present page. */
   long bytes();

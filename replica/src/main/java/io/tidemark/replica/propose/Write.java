@@ -46,7 +46,7 @@ public interface Write {
     return false;
   }
 
-  /** Whether its identity has left so many replies untaken that the write must wait. */
+  /** Whether its own connection has left so many replies untaken that the write must wait. */
   default boolean isBackedUp() {
     return false;
   }

@@ -18,8 +18,6 @@ import java.util.function.Supplier;
 
 /** A node's pools and budgets, their sizes, and each identity's account with them. */
 public final class Admission implements MeterBinder, AutoCloseable {
-  /** What a request in flight is counted as, beyond its bytes on the wire. */
-  public static final int REQUEST_OVERHEAD_BYTES = 512;
 
   private static final long MIB = 1 << 20;
 
@@ -35,10 +33,12 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private final FairPool liveFeeds;
   private final FairPool lateFeeds;
   private final FairPool archiveReaders;
-  private final FairBudget writeBytes =
-      new FairBudget(Math.min(256 * MIB, Runtime.getRuntime().maxMemory() / 8));
-  private final FairBudget readBytes = new FairBudget(64 * MIB);
-  private final FairBudget bufferBytes = new FairBudget(256 * MIB);
+  private final HeapBudgets sizes = new HeapBudgets(Runtime.getRuntime().maxMemory());
+  private final FairBudget writeBytes = new FairBudget(sizes.writeBytes());
+  private final FairBudget readBytes = new FairBudget(sizes.readBytes());
+  private final FairBudget bodyBytes = new FairBudget(sizes.bodyBytes());
+  private final FairBudget replyBytes = new FairBudget(sizes.replyBytes());
+
   private final FairBudget calls = new FairBudget(32_768);
   private final FairBudget heads = new FairBudget(4096);
 
@@ -102,7 +102,8 @@ public final class Admission implements MeterBinder, AutoCloseable {
         archiveReaders.newLane(),
         writeBytes.newShare(),
         readBytes.newShare(),
-        bufferBytes.newShare(),
+        bodyBytes.newShare(),
+        replyBytes.newShare(),
         calls.newShare(),
         new Pacer(10_000, 100, Duration.ofMillis(50)),
         new Contention(System::nanoTime, turns),
@@ -123,10 +124,16 @@ public final class Admission implements MeterBinder, AutoCloseable {
                     .description("Requests that wait for a thread")
                     .tag("pool", name)
                     .register(registry));
-    Map.of("write", writeBytes, "read", readBytes, "buffer", bufferBytes)
+    Map.<String, Supplier<Number>>of(
+            "write",
+            writeBytes::used,
+            "read",
+            readBytes::used,
+            "buffer",
+            () -> bodyBytes.used() + replyBytes.used())
         .forEach(
-            (name, budget) ->
-                Gauge.builder("tidemark.admission.held.bytes", budget::used)
+            (name, used) ->
+                Gauge.builder("tidemark.admission.held.bytes", used)
                     .description("Memory held for requests and replies")
                     .tag("budget", name)
                     .register(registry));

@@ -5,16 +5,33 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * An amount shared between identities, each of which may hold no more than is still free. Threads
  * that race may overshoot by one request each.
+ *
+ * <p>A few greedy identities would halve what is free down to nothing. So an eighth on top of the
+ * capacity is kept for those that hold little, and has room for {@link #NEWCOMERS} of them.
  */
 public final class FairBudget {
+  static final int NEWCOMERS = 256;
+
   private final long capacity;
+  private final long ceiling;
+
+  /** What an identity may hold however much the others do. */
+  private final long little;
+
   private final AtomicLong used = new AtomicLong();
 
-  FairBudget(long capacity) {
+  public FairBudget(long capacity) {
     this.capacity = capacity;
+    ceiling = ceilingOf(capacity);
+    little = (ceiling - capacity) / NEWCOMERS;
   }
 
-  Share newShare() {
+  /** The most that a budget of this capacity grants to all identities together. */
+  static long ceilingOf(long capacity) {
+    return capacity + capacity / 8;
+  }
+
+  public Share newShare() {
     return new Share();
   }
 
@@ -30,13 +47,14 @@ public final class FairBudget {
 
     /** Whether this identity would still be within its share after taking the amount. */
     public boolean hasRoomFor(long amount) {
-      return held.get() + amount <= capacity - used.get() - amount;
+      long own = held.get() + amount;
+      long all = used.get() + amount;
+      return own <= capacity - all || (own <= little && all <= ceiling);
     }
 
-    /** Whether it is within its share now. One that holds nothing always is. */
-    public boolean isWithinShare() {
-      long all = used.get(); // Mostly that settles it, and is in the processor's cache.
-      return 2 * all <= capacity || held.get() <= Math.max(0, capacity - all);
+    /** Whether this identity holds more than a little, and has no room for the amount. */
+    public boolean isTooFullFor(long amount) {
+      return held.get() > little && !hasRoomFor(amount);
     }
 
     public long held() {
@@ -45,7 +63,14 @@ public final class FairBudget {
 
     /** The most that {@link #tryTake} would grant now. */
     public long room() {
-      return Math.max(0, capacity - used.get() - held.get()) / 2;
+      long own = held.get();
+      long all = used.get();
+      return Math.max(Math.max(0, capacity - all - own) / 2, Math.min(little - own, ceiling - all));
+    }
+
+    /** A request's worst case, cut to what a node with a small heap can grant beside others. */
+    long fitted(long amount) {
+      return Math.min(amount, capacity / 8 * 3);
     }
 
     public boolean tryTake(long amount) {

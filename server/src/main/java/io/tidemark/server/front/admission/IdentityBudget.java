@@ -11,7 +11,8 @@ import io.tidemark.replica.flow.QueuedWrites;
  * @param proposed its writes in the proposer
  * @param writeBytes writes from admission until they are final
  * @param readBytes every other request until it is answered
- * @param bufferBytes requests half received, and replies that the client has not taken
+ * @param bodyBytes requests half received
+ * @param replyBytes replies that the client has not taken
  * @param calls open sessions, streams and unary calls
  * @param refusals slows the connections of an identity whose requests are being shed
  * @param polls slows the connections of an identity that polls for transactions' statuses
@@ -30,7 +31,8 @@ public record IdentityBudget(
     FairPool.Lane archiveReaders,
     FairBudget.Share writeBytes,
     FairBudget.Share readBytes,
-    FairBudget.Share bufferBytes,
+    FairBudget.Share bodyBytes,
+    FairBudget.Share replyBytes,
     FairBudget.Share calls,
     Pacer refusals,
     Contention contention,
@@ -38,4 +40,9 @@ public record IdentityBudget(
     Pacer singlePolls,
     Pacer reports,
     FairBudget.Share heads,
-    Pacer signatures) {}
+    Pacer signatures) {
+  /** The budget that a write is charged to, or any other request. */
+  public FairBudget.Share budgetFor(boolean isWrite) {
+    return isWrite ? writeBytes : readBytes;
+  }
+}

@@ -22,7 +22,6 @@ import io.tidemark.wire.v1.ArchiveWaiveRequest;
 import io.tidemark.wire.v1.BackupChunk;
 import io.tidemark.wire.v1.BackupRequest;
 import io.tidemark.wire.v1.ChangeMemberRequest;
-import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.DigestReply;
 import io.tidemark.wire.v1.DigestRequest;
 import io.tidemark.wire.v1.EventPage;
@@ -87,7 +86,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   public void addTo(ServerBuilder server, CallInterceptor interceptor) {
     GrpcService service =
         GrpcService.builder()
-            .addService(this)
+            .addService(RawSessions.in(bindService(), this::openSession))
             .addService(ProtoReflectionServiceV1.newInstance())
             .supportedSerializationFormats(GrpcSerializationFormats.PROTO)
             .decompressorRegistry(DecompressorRegistry.emptyInstance())
@@ -97,8 +96,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
     server.service(service, inner -> interceptor.guard(inner, new GrpcProtocol(sessions)));
   }
 
-  @Override
-  public StreamObserver<ClientMessage> session(StreamObserver<ServerMessage> replies) {
+  private StreamObserver<byte[]> openSession(StreamObserver<ServerMessage> replies) {
     Channel connection =
         Objects.requireNonNull(ServiceRequestContext.current().log().partial().channel());
     return sessions.open(
@@ -272,7 +270,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
   private <T> void unary(Request.Builder request, Function<Reply, T> part, StreamObserver<T> out) {
     // With a handler set, a reply to a client that has gone is dropped instead of throwing.
     ((ServerCallStreamObserver<T>) out).setOnCancelHandler(() -> {});
-    var _ =
+    var answered =
         heads()
             .run(request.build(), operations::handle)
             .thenAccept(
@@ -284,6 +282,7 @@ public final class GrpcApi extends TidemarkGrpc.TidemarkImplBase {
                     out.onCompleted();
                   }
                 });
+    callContext().keepReservedUntil(answered);
   }
 
   private HeadHeaders heads() {

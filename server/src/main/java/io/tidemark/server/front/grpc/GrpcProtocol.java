@@ -1,18 +1,29 @@
 package io.tidemark.server.front.grpc;
 
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.common.RequestContext;
 import com.linecorp.armeria.server.ServiceRequestContext;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import io.grpc.protobuf.ProtoMethodDescriptorSupplier;
 import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
+import io.tidemark.server.front.admission.Footprint;
+import io.tidemark.server.front.admission.IdentityBudget;
+import io.tidemark.server.front.admission.ReservedRoom;
 import io.tidemark.server.front.request.CallInterceptor;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.Failure;
 import io.tidemark.wire.v1.TidemarkGrpc;
+import io.tidemark.wire.v1.WriteRequest;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** How gRPC calls pass the gate, and how those that never reach an operation are refused. */
@@ -27,6 +38,17 @@ final class GrpcProtocol implements CallInterceptor.Protocol {
       Set.of(
           SESSION_PATH,
           "/" + ServerReflectionGrpc.getServerReflectionInfoMethod().getFullMethodName());
+
+  private static final Map<String, Descriptor> REQUESTS_BY_PATH =
+      TidemarkGrpc.getServiceDescriptor().getMethods().stream()
+          .collect(
+              Collectors.toUnmodifiableMap(
+                  method -> "/" + method.getFullMethodName(),
+                  method ->
+                      ((ProtoMethodDescriptorSupplier)
+                              Objects.requireNonNull(method.getSchemaDescriptor()))
+                          .getMethodDescriptor()
+                          .getInputType()));
 
   private final Sessions sessions;
 
@@ -54,6 +76,25 @@ final class GrpcProtocol implements CallInterceptor.Protocol {
   @Override
   public int maxBodyBytes() {
     return PREFIX_BYTES + Wire.MESSAGE_BYTES;
+  }
+
+  @Override
+  public @Nullable ReservedRoom reserve(
+      ServiceRequestContext context, ByteBuffer body, IdentityBudget account) {
+    int bytes = body.remaining() - PREFIX_BYTES;
+    Descriptor type =
+        bytes < ReservedRoom.LEAST_BODY_BYTES ? null : REQUESTS_BY_PATH.get(context.path());
+    if (type == null) {
+      return null;
+    }
+    if (body.getInt(body.position() + 1) != bytes) {
+      throw TidemarkException.badRequest("this call takes one whole message");
+    }
+    ByteBuffer message = body.slice(body.position() + PREFIX_BYTES, bytes);
+    int elements = WireElements.count(CodedInputStream.newInstance(message), type);
+    boolean isWrite = type.equals(WriteRequest.getDescriptor());
+    return ReservedRoom.take(
+        account, isWrite, Footprint.ofRequest(isWrite, 2L * bytes, elements, account));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tidemark.server.front.grpc;
 
 import com.google.protobuf.Message;
+import io.tidemark.server.front.admission.Footprint;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.ServerMessage;
 import io.tidemark.wire.v1.TxReply;
@@ -16,18 +17,19 @@ final class Outbox {
 
   void add(Reply reply) {
     items.addLast(reply);
-    bytes += reply.getSerializedSize();
+    bytes += Footprint.ofAnswer(reply);
   }
 
   void add(TxReply finalStatus) {
     items.addLast(finalStatus);
-    bytes += finalStatus.getSerializedSize();
+    bytes += Footprint.ofAnswer(finalStatus);
   }
 
   boolean isEmpty() {
     return items.isEmpty();
   }
 
+  /** What they take in memory, which is at least their size on the wire. */
   long bytes() {
     return bytes;
   }
@@ -37,7 +39,7 @@ final class Outbox {
     long bytesLeft = Math.max(0, bytes - MESSAGE_BYTES);
     while (bytes > bytesLeft) {
       Message item = items.removeFirst();
-      bytes -= item.getSerializedSize();
+      bytes -= Footprint.ofAnswer(item);
       if (item instanceof Reply reply) {
         message.addReplies(reply);
       } else {

@@ -6,7 +6,6 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
@@ -23,8 +22,9 @@ import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.ServerMessage;
+import io.tidemark.wire.v1.Status;
 import io.tidemark.wire.v1.TxReply;
-import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +37,6 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
 
   /** With this much unsent, reads already received are refused rather than run. */
   private static final long REFUSE_BYTES = 16 << 20;
-
-  /** A session that holds much and takes nothing for this long is ended. */
-  private static final Duration STALL = Duration.ofSeconds(30);
 
   private final CallContext callContext;
   private final SessionStream stream;
@@ -57,8 +54,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   private @Nullable HeldReply holdsNext;
 
   private long sendingBytes;
-  private long messagesSent;
-  private boolean watchingForStall;
+
   private volatile boolean backedUp;
   private boolean flushScheduled;
   private boolean welcomeDue = true;
@@ -70,7 +66,10 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   private long pausedNanos;
   private boolean resting;
   private long restNanos;
+
+  /** The requests without a reply, and the Pending writes without a final status. */
   private long unanswered;
+
   private boolean clientDone;
   private volatile boolean closed;
 
@@ -89,9 +88,9 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   }
 
   /** Returns what Armeria is to give the client's messages to. */
-  StreamObserver<ClientMessage> start(Channel connection) {
+  StreamObserver<byte[]> start(Channel connection) {
     stream.start(connection);
-    callContext.whileReceiving(this::announceLeadership);
+    callContext.whileReceiving(this::announceLeadership, this::end);
     flushSoon();
     return stream;
   }
@@ -102,7 +101,23 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   }
 
   @Override
+  public void onUnparsed(byte[] message) {
+    Screened screened;
+    try {
+      screened = Screened.read(message, caller().account());
+    } catch (TidemarkException e) {
+      end(e);
+      return;
+    }
+    take(screened.message(), screened.refused());
+  }
+
+  @Override
   public void onMessage(ClientMessage message) {
+    take(message, List.of());
+  }
+
+  private void take(ClientMessage message, List<Screened.Refused> refused) {
     callContext.releaseInput();
     if (closed || !accept(message)) {
       return;
@@ -115,7 +130,11 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
       announceLeadership();
     }
     boolean wasIdle = !flushScheduled;
-    unanswered += message.getRequestsCount();
+    unanswered += message.getRequestsCount() + refused.size();
+    for (Screened.Refused request : refused) {
+      credit.received(request.credit());
+      operations.refuse(this, request.tag(), request.reason());
+    }
     for (int i = 0; i < message.getRequestsCount(); i++) {
       Request request = message.getRequests(i);
       if (request.hasWrite()) {
@@ -149,6 +168,9 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
 
   @Override
   public void reply(Reply reply) {
+    if (reply.getWrite().getStatus() == Status.STATUS_PENDING) {
+      unanswered++;
+    }
     HeldReply holder = holdsNext;
     holdsNext = null;
     if (holder == null) {
@@ -170,6 +192,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
 
   @Override
   public void settled(TxReply status) {
+    unanswered--;
     if (!held.isEmpty()) {
       held.removeAll(Wire.txId(status.getTxid())).forEach(reply -> reply.settled(status));
     }
@@ -219,7 +242,12 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
 
   @Override
   public boolean isBackedUp() {
-    return backedUp;
+    return backedUp || fillsItsShare();
+  }
+
+  @Override
+  public boolean fillsItsShare() {
+    return callContext.fillsItsShare();
   }
 
   /** Any thread may call this. */
@@ -265,21 +293,6 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     }
   }
 
-  private void watchForStall() {
-    long sentBefore = messagesSent;
-    watchingForStall = !closed && outbox.bytes() >= PAUSE_BYTES;
-    if (watchingForStall) {
-      var _ = mailbox().postLater(() -> endIfStalled(sentBefore), STALL.toNanos());
-    }
-  }
-
-  private void endIfStalled(long sentBefore) {
-    if (messagesSent == sentBefore) {
-      end(new TidemarkException(ErrorCode.UNKNOWN, "the client has stopped taking replies"));
-    }
-    watchForStall();
-  }
-
   private void end(TidemarkException reason) {
     if (!closed) {
       close();
@@ -298,7 +311,7 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     callContext.handedOver(sendingBytes);
     leadershipDue |= sendingBytes >= CallContext.UNIT_BYTES && outbox.isEmpty();
     sendingBytes = 0;
-    messagesSent++;
+
     countUnsent();
     if (hasOutput() || clientDone) {
       flushSoon();
@@ -363,9 +376,6 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
     }
     if (paused || outbox.bytes() >= PAUSE_BYTES) {
       countPause();
-    }
-    if (!watchingForStall) {
-      watchForStall();
     }
   }
 

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * The gRPC call under a session. Each message takes the {@link DirectStream} if it can, and goes
  * through Armeria otherwise. Belongs to the call's loop.
  */
-final class SessionStream implements StreamObserver<ClientMessage>, DirectStream.Receiver {
+final class SessionStream implements StreamObserver<byte[]>, DirectStream.Receiver {
   /** The session. */
   interface Listener {
     /** Once this has been false, {@link #readMore} must be called when it is true again. */
     boolean wantsMessages();
 
     void onMessage(ClientMessage message);
+
+    /** A message that may be large, or malformed. */
+    void onUnparsed(byte[] message);
 
     /** The connection has taken the last message, and is ready for another. */
     void onSent();
@@ -90,7 +93,7 @@ final class SessionStream implements StreamObserver<ClientMessage>, DirectStream
       listener.onMessage(ClientMessage.parser().parseFrom(message, 0, length));
       return true;
     } catch (InvalidProtocolBufferException _) {
-      return false; // Armeria fails on it too, and ends the call with gRPC's usual status.
+      return false; // It comes again through Armeria, and then ends the session.
     }
   }
 
@@ -100,12 +103,12 @@ final class SessionStream implements StreamObserver<ClientMessage>, DirectStream
   }
 
   @Override
-  public void onNext(ClientMessage message) {
+  public void onNext(byte[] message) {
     asked = false;
     if (direct != null) {
       direct.deliveredByArmeria();
     }
-    listener.onMessage(message);
+    listener.onUnparsed(message);
     readMore();
   }
 

@@ -19,7 +19,6 @@ import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.metrics.ProcessUsage;
 import io.tidemark.wire.Wire;
-import io.tidemark.wire.v1.ClientMessage;
 import io.tidemark.wire.v1.Leadership;
 import io.tidemark.wire.v1.Purpose;
 import io.tidemark.wire.v1.Replica;
@@ -141,7 +140,7 @@ public final class Sessions {
     Rehearsals.requireSafeToGreet(operations.purpose(), config.get().incarnation());
   }
 
-  StreamObserver<ClientMessage> open(
+  StreamObserver<byte[]> open(
       CallContext callContext, Channel connection, ServerCallStreamObserver<ServerMessage> call) {
     var session = new Session(callContext, call, operations, this);
     open.add(session);

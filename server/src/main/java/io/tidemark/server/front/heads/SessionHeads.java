@@ -3,9 +3,8 @@ package io.tidemark.server.front.heads;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.history.CarriedHead;
-import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
-import io.tidemark.server.front.admission.IdentityBudget;
+import io.tidemark.server.front.admission.Footprint;
 import io.tidemark.server.front.heads.GivenHeads.Signed;
 import io.tidemark.server.front.heads.GivenHeads.Unsigned;
 import io.tidemark.server.front.heads.ShownHeads.Finding;
@@ -204,11 +203,10 @@ public final class SessionHeads {
   }
 
   private FairBudget.Share budget(Request request) {
-    IdentityBudget account = session.caller().account();
-    return request.hasWrite() ? account.writeBytes() : account.readBytes();
+    return session.caller().account().budgetFor(request.hasWrite());
   }
 
-  private static long cost(Request request) {
-    return (long) request.getSerializedSize() + Admission.REQUEST_OVERHEAD_BYTES;
+  private long cost(Request request) {
+    return Footprint.of(request, session.caller().account());
   }
 }

@@ -12,8 +12,10 @@ import com.linecorp.armeria.server.ServiceRequestContext;
 import io.tidemark.api.Limits;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.service.ReplicaService;
-import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.front.admission.FairPool;
+import io.tidemark.server.front.admission.Footprint;
+import io.tidemark.server.front.admission.IdentityBudget;
+import io.tidemark.server.front.admission.ReservedRoom;
 import io.tidemark.server.front.heads.HeadHeaders;
 import io.tidemark.server.front.operation.Operations;
 import io.tidemark.server.front.request.CallContext;
@@ -27,22 +29,24 @@ import io.tidemark.wire.v1.EventPage;
 import io.tidemark.wire.v1.EventsRequest;
 import io.tidemark.wire.v1.FeedPage;
 import io.tidemark.wire.v1.FeedRequest;
+import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import io.tidemark.wire.v1.WriteRequest;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTPS service. */
 public final class HttpApi implements HttpService, CallInterceptor.Protocol {
   static final MediaType JSON_LINES = MediaType.create("application", "x-ndjson");
 
-  /** What a call of a list takes as objects, with its reply. Its text may be a tenth of that. */
-  private static final long LISTED_CALL_BYTES = 1024;
+  /** Writing rows whose objects take this much as JSON takes about a millisecond. */
+  private static final long WIDE_REPLY_BYTES = 256 << 10;
 
   private final Operations operations;
   private final ReplicaService replica;
@@ -77,19 +81,51 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
   }
 
   @Override
+  public @Nullable ReservedRoom reserve(
+      ServiceRequestContext context, ByteBuffer body, IdentityBudget account) {
+    return BodyWeight.reserve(context.rawPath(), body, account);
+  }
+
+  @Override
   public HttpResponse refusal(ServiceRequestContext context, TidemarkException error) {
     return Responses.error(context.method(), error);
   }
 
   @Override
   public HttpResponse serve(ServiceRequestContext context, HttpRequest request) {
-    return HttpResponse.of(
-        request.aggregate(context.eventLoop()).thenApply(whole -> serve(context, whole)));
+    CallContext callContext = CallInterceptor.callContext(context);
+    CompletableFuture<HttpResponse> response =
+        request.aggregate(context.eventLoop()).thenCompose(whole -> serve(context, whole));
+    callContext.keepReservedUntil(response);
+    return HttpResponse.of(response);
   }
 
-  private HttpResponse serve(ServiceRequestContext context, AggregatedHttpRequest http) {
+  private CompletableFuture<HttpResponse> serve(
+      ServiceRequestContext context, AggregatedHttpRequest http) {
+    int bytes = http.content().length();
+    return BodyWeight.isWide(context.rawPath(), bytes)
+        ? CompletableFuture.supplyAsync(
+                () -> new JsonRequest(context, http), readersUnlessBehind(context))
+            .thenComposeAsync(json -> serve(context, json, bytes), context.eventLoop())
+        : serve(context, new JsonRequest(context, http), bytes);
+  }
+
+  private CompletableFuture<HttpResponse> serve(
+      ServiceRequestContext context, JsonRequest json, int bodyBytes) {
+    return switch (json.message()) {
+      case WriteRequest _ -> calls(context, json, bodyBytes);
+      case Request request when json.mayQuoteArguments() ->
+          // Finding the catalog may wait for the disk, and a large call takes a while.
+          CompletableFuture.supplyAsync(() -> quotedArguments().unquote(request))
+              .thenComposeAsync(plain -> exchange(context, json, plain), context.eventLoop())
+              .exceptionally(failure -> json.respond(ClientErrors.reply(0, failure)));
+      case Request request -> exchange(context, json, request);
+      default -> CompletableFuture.completedFuture(stream(context, json));
+    };
+  }
+
+  private HttpResponse stream(ServiceRequestContext context, JsonRequest json) {
     CallContext callContext = CallInterceptor.callContext(context);
-    var json = new JsonRequest(context, http);
     return switch (json.message()) {
       case FeedRequest feed -> {
         HeadHeaders heads = heads(context);
@@ -117,26 +153,16 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
             heads.guard(pages, page -> heads.areKept() ? heads.stamp(page) : page),
             json::encode);
       }
-      case BackupRequest backup ->
+      case Object backup ->
           new HttpPump<>(
                   callContext,
                   heads(context)
-                      .guard(operations.backup(callContext.caller(), backup), chunk -> chunk),
+                      .guard(
+                          operations.backup(callContext.caller(), (BackupRequest) backup),
+                          chunk -> chunk),
                   MediaType.OCTET_STREAM,
                   chunk -> HttpData.wrap(chunk.getData().toByteArray()))
               .start();
-      case WriteRequest _ -> calls(context, json);
-      case Request request when json.mayQuoteArguments() ->
-          // Finding the catalog may wait for the disk, and a large call takes a while.
-          HttpResponse.of(
-              CompletableFuture.supplyAsync(() -> quotedArguments().unquote(request))
-                  .handleAsync(
-                      (plain, failure) ->
-                          failure == null
-                              ? exchange(context, json, plain)
-                              : json.respond(ClientErrors.reply(0, failure)),
-                      context.eventLoop()));
-      case Object request -> exchange(context, json, (Request) request);
     };
   }
 
@@ -145,45 +171,43 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
   }
 
   /** A long list would hold up the event loop, so the caller's readers read it and its replies. */
-  private HttpResponse calls(ServiceRequestContext context, JsonRequest json) {
+  private CompletableFuture<HttpResponse> calls(
+      ServiceRequestContext context, JsonRequest json, int bodyBytes) {
     HeadHeaders heads = heads(context);
     CallContext callContext = CallInterceptor.callContext(context);
-    FairPool.Lane readers = callContext.caller().account().readers();
-    Executor unlessBehind =
-        task -> {
-          if (!readers.offer(task, System.nanoTime())) {
-            throw TidemarkException.overloaded(
-                "this identity has more requests waiting than its share of the node",
-                Duration.ofMillis(100));
-          }
-        };
-    Executor inAnyCase =
-        task -> {
-          if (!readers.offer(task, System.nanoTime())) {
-            task.run();
-          }
-        };
-    FairBudget.Share buffers = callContext.caller().account().bufferBytes();
-    var charged = new AtomicLong();
-    IntConsumer admit =
-        count -> {
-          if (!buffers.tryTake(count * LISTED_CALL_BYTES)) {
-            throw TidemarkException.overloaded(
-                "this identity has more calls in lists than its share of the node; none of these has run",
-                Duration.ofMillis(500));
-          }
-          charged.set(count * LISTED_CALL_BYTES);
-        };
-    return HttpResponse.of(
-        CompletableFuture.supplyAsync(() -> json.calls(admit, this::quotedArguments), unlessBehind)
-            .thenComposeAsync(
-                calls -> {
-                  callContext.holdOutput(calls.replies().heldBytes());
-                  return heads.run(calls.requests(), calls.replies(), operations::handle);
-                },
-                context.eventLoop())
-            .thenApplyAsync(json::respond, inAnyCase)
-            .whenComplete((_, _) -> buffers.release(charged.get())));
+    IntConsumer counted =
+        count ->
+            callContext.reserveExactly(
+                BodyWeight.ofList(bodyBytes, count), count * BodyWeight.LISTED_REPLY_BYTES);
+    return CompletableFuture.supplyAsync(
+            () -> json.calls(counted, this::quotedArguments), readersUnlessBehind(context))
+        .thenComposeAsync(
+            calls -> heads.run(calls.requests(), calls.replies(), operations::handle),
+            context.eventLoop())
+        .thenApplyAsync(json::respond, readersIfAble(context));
+  }
+
+  private static Executor readersUnlessBehind(ServiceRequestContext context) {
+    return task -> {
+      if (!offer(context, task)) {
+        throw TidemarkException.overloaded(
+            "this identity has more requests waiting than its share of the node",
+            Duration.ofMillis(100));
+      }
+    };
+  }
+
+  private static Executor readersIfAble(ServiceRequestContext context) {
+    return task -> {
+      if (!offer(context, task)) {
+        task.run();
+      }
+    };
+  }
+
+  private static boolean offer(ServiceRequestContext context, Runnable task) {
+    FairPool.Lane readers = CallInterceptor.callContext(context).caller().account().readers();
+    return readers.offer(task, System.nanoTime());
   }
 
   private static <T> Source<T> asked(JsonRequest json, Source<T> pages, Predicate<T> hasNews) {
@@ -195,18 +219,23 @@ public final class HttpApi implements HttpService, CallInterceptor.Protocol {
     return new HttpPump<>(call, pages, json.typeOfPages(), encode).start();
   }
 
-  private HttpResponse exchange(ServiceRequestContext context, JsonRequest json, Request request) {
-    return HttpResponse.of(
-        heads(context)
-            .run(request, operations::handle)
-            .thenApply(
-                reply ->
-                    reply.hasFailure() && request.hasTx()
-                        ? Responses.statusError(
-                            Wire.exception(reply.getFailure()),
-                            request.getTx(),
-                            replica.replicaStatus())
-                        : json.respond(reply)));
+  private CompletableFuture<HttpResponse> exchange(
+      ServiceRequestContext context, JsonRequest json, Request request) {
+    return heads(context)
+        .run(request, operations::handle)
+        .thenCompose(
+            reply ->
+                Footprint.ofAnswer(reply) - reply.getSerializedSize() >= WIDE_REPLY_BYTES
+                    ? CompletableFuture.supplyAsync(
+                        () -> json.respond(reply), readersIfAble(context))
+                    : CompletableFuture.completedFuture(respond(json, request, reply)));
+  }
+
+  private HttpResponse respond(JsonRequest json, Request request, Reply reply) {
+    return reply.hasFailure() && request.hasTx()
+        ? Responses.statusError(
+            Wire.exception(reply.getFailure()), request.getTx(), replica.replicaStatus())
+        : json.respond(reply);
   }
 
   private HeadHeaders heads(ServiceRequestContext context) {

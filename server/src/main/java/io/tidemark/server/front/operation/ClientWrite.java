@@ -10,7 +10,6 @@ import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.admission.Contention;
-import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.front.request.CallContext;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.metrics.ProcedureMeters;
@@ -28,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ClientWrite implements Write, Runnable {
   private final ReplyChannel origin;
   private final WriteCall call;
-  private final FairBudget.Share buffers;
+
   private final long bytes;
   private final ReplicaService replica;
   private final RequestCounts tally;
@@ -49,7 +48,7 @@ final class ClientWrite implements Write, Runnable {
       ProcedureMeters meters) {
     this.origin = origin;
     this.call = call;
-    buffers = origin.caller().account().bufferBytes();
+
     this.bytes = bytes;
     this.replica = replica;
     this.tally = tally;
@@ -78,7 +77,7 @@ final class ClientWrite implements Write, Runnable {
 
   @Override
   public boolean isBackedUp() {
-    return !buffers.isWithinShare();
+    return origin.fillsItsShare();
   }
 
   @Override

@@ -62,7 +62,13 @@ record FeedThreads(
 
   @Override
   public boolean hasRoom() {
-    return caller.account().bufferBytes().isWithinShare();
+    return !caller.hasFilledItsShare();
+  }
+
+  @Override
+  public long pageBytes() {
+    // Other threads are making pages too, and this one may pass its size by a transaction.
+    return caller.account().replyBytes().room() / 4;
   }
 
   @Override

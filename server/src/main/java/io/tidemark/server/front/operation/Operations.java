@@ -13,8 +13,8 @@ import io.tidemark.replica.feed.Feeds;
 import io.tidemark.server.archive.Reading;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.OrderIntake;
-import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.admission.Footprint;
 import io.tidemark.server.front.forward.Forwarder;
 import io.tidemark.server.front.heads.GivenHeads;
 import io.tidemark.server.front.heads.Heads;
@@ -154,7 +154,7 @@ public final class Operations {
       if (!request.hasStatus()) {
         Rehearsals.requireServed(origin.caller().principal(), purpose());
       }
-      long bytes = (long) request.getSerializedSize() + Admission.REQUEST_OVERHEAD_BYTES;
+      long bytes = Footprint.of(request, origin.caller().account());
       if (request.hasWrite()) {
         if (stopping) {
           throw STOPPING;
@@ -172,6 +172,11 @@ public final class Operations {
       }
       tally.fail(origin, request.getTag(), error);
     }
+  }
+
+  /** Answers a request that was turned away before it was parsed. Call it on the origin's loop. */
+  public void refuse(ReplyChannel origin, long tag, TidemarkException reason) {
+    tally.fail(origin, tag, reason);
   }
 
   /** Refuses writes from now on, as the node is about to stop. Any thread may call this. */
@@ -236,13 +241,18 @@ public final class Operations {
       return;
     }
     FairBudget.Share budget = origin.caller().account().readBytes();
-    if (!budget.hasRoomFor(bytes)) {
+    if (!origin.hasReserved(budget, bytes) && !budget.tryTake(bytes)) {
       throw Tasks.overloaded("reads");
     }
     long tag = request.getTag();
-    CompletableFuture<Reply.Builder> answer =
-        acts.around(origin, request, () -> run(origin, request));
-    budget.take(bytes);
+    CompletableFuture<Reply.Builder> answer;
+    try {
+      answer = acts.around(origin, request, () -> run(origin, request));
+    } catch (RuntimeException e) {
+      budget.release(bytes);
+      throw e;
+    }
+
     var _ =
         answer.whenComplete(
             (reply, thrown) -> {
@@ -251,8 +261,11 @@ public final class Operations {
                 Reply built = reply.setTag(tag).build();
                 origin
                     .mailbox()
-                    .postReply(
-                        origin.caller(), built.getSerializedSize(), () -> origin.reply(built));
+                    .offerAnswer(
+                        origin.caller(),
+                        built,
+                        () -> origin.reply(built),
+                        refusal -> tally.fail(origin, tag, refusal));
               } else {
                 origin.mailbox().post(() -> tally.fail(origin, tag, ClientErrors.explain(thrown)));
               }

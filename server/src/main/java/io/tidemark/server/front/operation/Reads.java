@@ -318,13 +318,9 @@ final class Reads {
 
   /** Refuses to produce a large reply for a client that is not taking those it has. */
   static void requireRoom(ReplyChannel origin) {
-    if (lacksRoom(origin)) {
+    if (origin.isBackedUp()) {
       throw Tasks.overloaded("replies");
     }
-  }
-
-  private static boolean lacksRoom(ReplyChannel origin) {
-    return origin.isBackedUp() || !origin.caller().account().bufferBytes().isWithinShare();
   }
 
   private <T> CompletableFuture<T> read(
@@ -355,7 +351,7 @@ final class Reads {
         ready,
         lane,
         () -> {
-          foundRoom.set(!lacksRoom(origin));
+          foundRoom.set(!origin.isBackedUp());
           return isLong && !foundRoom.get() && !origin.isGone();
         },
         () -> {

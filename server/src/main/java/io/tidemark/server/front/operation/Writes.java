@@ -1,8 +1,10 @@
 package io.tidemark.server.front.operation;
 
+import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.answer.WriteCall;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.service.ReplicaService;
+import io.tidemark.server.front.admission.IdentityBudget;
 import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.server.metrics.ProcedureMeters;
 import io.tidemark.wire.v1.Request;
@@ -23,16 +25,30 @@ final class Writes {
   void admit(ReplyChannel origin, Request request, long bytes) {
     var call = new WriteCall(origin.caller(), request.getTag(), request.getWrite(), origin);
     replica.requireKeepingUp();
-    if (origin.takesNoCredit() && origin.caller().account().proposed().isOverloaded()) {
-      replica.writeFlow().gates().addRefusal(Gate.SESSION_CREDIT);
-      throw Tasks.overloaded("writes");
+    if (!origin.hasReserved(origin.caller().account().writeBytes(), bytes)) {
+      charge(origin, bytes);
     }
-    if (!origin.caller().account().writeBytes().tryTake(bytes)) {
-      replica.writeFlow().gates().addRefusal(Gate.MEMORY);
-      throw Tasks.overloaded("writes");
-    }
+
     var write = new ClientWrite(origin, call, bytes, replica, tally, meters);
     tally.countAdmitted();
     origin.mailbox().submitSoon(write, replica);
+  }
+
+  private void charge(ReplyChannel origin, long bytes) {
+    IdentityBudget account = origin.caller().account();
+    if (origin.takesNoCredit() && account.proposed().isOverloaded()) {
+      throw refusal(Gate.SESSION_CREDIT, "writes");
+    }
+    if (origin.takesNoCredit() && origin.fillsItsShare()) {
+      throw refusal(Gate.UNTAKEN_REPLIES, "replies");
+    }
+    if (!account.writeBytes().tryTake(bytes)) {
+      throw refusal(Gate.MEMORY, "writes");
+    }
+  }
+
+  private TidemarkException refusal(Gate gate, String what) {
+    replica.writeFlow().gates().addRefusal(gate);
+    return Tasks.overloaded(what);
   }
 }

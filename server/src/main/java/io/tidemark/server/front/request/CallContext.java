@@ -4,16 +4,21 @@ import com.google.protobuf.Message;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.answer.PendingWrites;
+import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.admission.ReservedRoom;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One open call of either interface, and the buffers that it holds against its caller's budget.
+ * One open call of either interface, and the memory that it holds against its caller's budgets.
  * Only the call's event loop may change it.
  */
 public final class CallContext {
@@ -25,17 +30,33 @@ public final class CallContext {
   private final Caller caller;
   private final Mailbox mailbox;
   private final PendingWrites pendingWrites;
+  private final UntakenReplies connection;
   private final long unitBytes;
   private Runnable showLife = () -> {};
+  private Consumer<TidemarkException> refuse =
+      refusal -> {
+        throw refusal;
+      };
+  private boolean dropsInput;
   private long showLifeAtNanos;
   private long inputBytes;
   private long outputBytes;
   private long writingBytes;
-  private long chargedBytes;
+  private long chargedInputBytes;
+  private long chargedOutputBytes;
+  private @Nullable ReservedRoom reservation;
+  private volatile @Nullable ReservedRoom replyRoom;
+  private boolean reservationOutlivesCall;
   private volatile boolean ended;
 
   /** Counts as one of the caller's open calls until it {@linkplain #end ends}. */
-  CallContext(Caller caller, Mailbox mailbox, PendingWrites pendingWrites, boolean isSession) {
+  CallContext(
+      Caller caller,
+      Mailbox mailbox,
+      PendingWrites pendingWrites,
+      UntakenReplies connection,
+      boolean isSession) {
+    this.connection = connection;
     caller.account().calls().take(1);
     this.pendingWrites = pendingWrites;
     this.unitBytes = isSession ? UNIT_BYTES : 1;
@@ -90,15 +111,18 @@ public final class CallContext {
   /**
    * Runs the task now and then while one message is slow to arrive. The client's pings queue behind
    * that message, so it needs another sign that this node lives.
+   *
+   * @param refuse ends the call if the message finds no room
    */
-  public void whileReceiving(Runnable showLife) {
+  public void whileReceiving(Runnable showLife, Consumer<TidemarkException> refuse) {
+    this.refuse = refuse;
     this.showLife = showLife;
   }
 
   /** States how many bytes of replies the client has yet to take. */
   public void holdOutput(long bytes) {
     outputBytes = bytes;
-    recharge();
+    chargeOutput();
   }
 
   /**
@@ -118,19 +142,78 @@ public final class CallContext {
             .next()
             .whenComplete(
                 (part, thrown) -> {
-                  int bytes =
-                      thrown == null && part.isPresent() ? part.get().getSerializedSize() : 0;
-                  mailbox.postReply(caller, bytes, () -> send.accept(part, thrown));
+                  Message made = thrown == null ? part.orElse(null) : null;
+                  if (made == null) {
+                    mailbox.post(() -> send.accept(part, thrown));
+                  } else {
+                    mailbox.offerAnswer(
+                        caller,
+                        made,
+                        () -> send.accept(part, null),
+                        refusal -> send.accept(Optional.empty(), refusal));
+                  }
                 });
+  }
+
+  /** Holds the body's worst case until the call ends, or as {@link #keepReservedUntil} says. */
+  void reserved(@Nullable ReservedRoom reserved) {
+    reservation = reserved;
+    if (ended) {
+      releaseReserved();
+    }
+  }
+
+  /** Keeps what is reserved for as long as this work runs, even if the caller hangs up. */
+  public void keepReservedUntil(CompletionStage<?> work) {
+    if (reservation != null) {
+      reservationOutlivesCall = true;
+      var _ = work.whenComplete((_, _) -> releaseReserved());
+    }
+  }
+
+  /**
+   * Settles what a list reserves, once its calls are counted and before any is parsed. Throws if
+   * its reply has no room. Any thread may call this, as part of {@linkplain #keepReservedUntil the
+   * work}.
+   */
+  public void reserveExactly(long requestBytes, long replyBytes) {
+    Objects.requireNonNull(reservation).keepOnly(requestBytes);
+    replyRoom = ReservedRoom.forReply(caller.account(), replyBytes);
+  }
+
+  /** Whether the charge comes out of what the call has reserved. */
+  boolean hasReserved(FairBudget.Share budget, long bytes) {
+    return reservation != null && reservation.covers(budget, bytes);
+  }
+
+  /** See {@link ReplyChannel#fillsItsShare}. */
+  public boolean fillsItsShare() {
+    return connection.fillTheShare();
   }
 
   /** Says that what was received so far has become requests, which admission counts. */
   public void releaseInput() {
     inputBytes = 0;
-    recharge();
+    if (chargedInputBytes > 0) {
+      caller.account().bodyBytes().release(chargedInputBytes);
+      chargedInputBytes = 0;
+    }
   }
 
-  /** Counts part of a message, and refuses it if the caller has too many half sent. */
+  /** Counts part of a stream's message, and returns false if the rest of the stream is dropped. */
+  boolean takesStreamed(int bytes) {
+    try {
+      if (!dropsInput) {
+        received(bytes);
+      }
+    } catch (TidemarkException refusal) {
+      dropsInput = true;
+      refuse.accept(refusal);
+    }
+    return !dropsInput;
+  }
+
+  /** Counts part of a message, and throws if the caller has too many half sent. */
   void received(int bytes) {
     long nowNanos = System.nanoTime();
     if (inputBytes == 0) {
@@ -140,9 +223,14 @@ public final class CallContext {
       showLife.run();
     }
     inputBytes += bytes;
-    recharge();
-    if (inputBytes >= UNIT_BYTES) {
-      requireRoom();
+    long more = ended ? 0 : inputBytes / unitBytes * unitBytes - chargedInputBytes;
+    if (more > 0) {
+      if (!caller.account().bodyBytes().tryTake(more)) {
+        throw TidemarkException.overloaded(
+            "this identity has more requests half sent than its share of the node",
+            Duration.ofSeconds(1));
+      }
+      chargedInputBytes += more;
     }
   }
 
@@ -151,26 +239,31 @@ public final class CallContext {
     return ended;
   }
 
-  /** Throws if the caller holds more than its share of buffers. Any thread may call this. */
-  public void requireRoom() {
-    if (!caller.account().bufferBytes().isWithinShare()) {
-      throw TidemarkException.overloaded(
-          "this identity has too many requests half sent, or replies not taken",
-          Duration.ofSeconds(1));
-    }
-  }
-
   void end() {
     ended = true;
-    recharge();
+    releaseInput();
+    chargeOutput();
+    if (!reservationOutlivesCall) {
+      releaseReserved();
+    }
     caller.account().calls().release(1);
   }
 
-  private void recharge() {
-    long bytes = ended ? 0 : (inputBytes + outputBytes + writingBytes) / unitBytes * unitBytes;
-    if (bytes != chargedBytes) {
-      caller.account().bufferBytes().take(bytes - chargedBytes);
-      chargedBytes = bytes;
+  private void releaseReserved() {
+    if (reservation != null) {
+      reservation.release();
+    }
+    ReservedRoom forReply = replyRoom;
+    if (forReply != null) {
+      forReply.release();
+    }
+  }
+
+  private void chargeOutput() {
+    long bytes = ended ? 0 : (outputBytes + writingBytes) / unitBytes * unitBytes;
+    if (bytes != chargedOutputBytes) {
+      connection.add(bytes - chargedOutputBytes);
+      chargedOutputBytes = bytes;
     }
   }
 }

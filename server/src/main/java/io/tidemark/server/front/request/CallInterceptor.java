@@ -2,6 +2,7 @@ package io.tidemark.server.front.request;
 
 import com.google.common.base.Suppliers;
 import com.linecorp.armeria.common.ExchangeType;
+import com.linecorp.armeria.common.HttpData;
 import com.linecorp.armeria.common.HttpRequest;
 import com.linecorp.armeria.common.HttpResponse;
 import com.linecorp.armeria.server.HttpService;
@@ -19,9 +20,12 @@ import io.tidemark.api.TxId;
 import io.tidemark.replica.answer.PendingWrites;
 import io.tidemark.server.front.admission.Admission;
 import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.admission.IdentityBudget;
+import io.tidemark.server.front.admission.ReservedRoom;
 import io.tidemark.server.identity.Identity;
 import io.tidemark.server.identity.NodeTls;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stands before every service: identifies the caller, opens a {@link CallContext} or refuses it,
- * and receives the request's body within the caller's share of memory.
+ * receives the request's body within the caller's share of memory, and reserves its worst case.
  */
 public final class CallInterceptor {
   private static final AttributeKey<Client> CLIENT =
@@ -60,11 +64,19 @@ public final class CallInterceptor {
 
     int maxBodyBytes();
 
+    /**
+     * Reserves the most that this body can come to once it is parsed, or throws {@link
+     * TidemarkException}. It returns null for a body so small that its request is charged instead.
+     */
+    @Nullable ReservedRoom reserve(
+        ServiceRequestContext context, ByteBuffer body, IdentityBudget account);
+
     HttpResponse refusal(ServiceRequestContext context, TidemarkException error);
   }
 
   /** What is kept for one connection. */
-  private record Client(Caller caller, String source, PooledWrites.Connection own) {}
+  private record Client(
+      Caller caller, String source, PooledWrites.Connection own, UntakenReplies untaken) {}
 
   private final NodeTls tls;
   private final Admission admission;
@@ -108,11 +120,14 @@ public final class CallInterceptor {
         // The context keeps the original request: updating it would replace its raw path, and with
         // it the key, by the normalised one.
         if (protocol.streamsRequests(context)) {
-          return call(
-              service, context, request.peekData(data -> callContext.received(data.length())));
+          return call(service, context, request.mapData(data -> unlessDropped(data, callContext)));
         }
+        Consumer<ByteBuffer> admit =
+            body ->
+                callContext.reserved(
+                    protocol.reserve(context, body, callContext.caller().account()));
         return HttpResponse.of(
-            Upload.collect(context, request, callContext, protocol.maxBodyBytes())
+            Upload.collect(context, request, callContext, protocol.maxBodyBytes(), admit)
                 .handle(
                     (body, thrown) ->
                         switch (thrown) {
@@ -123,6 +138,14 @@ public final class CallInterceptor {
                         }));
       }
     };
+  }
+
+  private static HttpData unlessDropped(HttpData data, CallContext callContext) {
+    if (callContext.takesStreamed(data.length())) {
+      return data;
+    }
+    data.close();
+    return HttpData.empty();
   }
 
   private static HttpResponse call(
@@ -139,7 +162,7 @@ public final class CallInterceptor {
     Channel connection = Objects.requireNonNull(context.log().partial().channel());
     Attribute<Client> known = connection.attr(CLIENT);
     if (known.get() == null) {
-      known.set(newClient(context));
+      known.set(newClient(context, connection));
     }
     Client client = known.get();
     Caller caller = client.caller();
@@ -158,6 +181,7 @@ public final class CallInterceptor {
             caller,
             mailboxes.computeIfAbsent(context.eventLoop().withoutContext(), Mailbox::new),
             writesOf(client, token, protocol.streamsRequests(context)),
+            client.untaken(),
             protocol.streamsRequests(context));
     context.setAttr(CONTEXT, callContext);
     var _ = context.log().whenComplete().thenRun(callContext::end);
@@ -199,10 +223,14 @@ public final class CallInterceptor {
         : pooled.ofSingle(client.own(), identity, client.source());
   }
 
-  private Client newClient(ServiceRequestContext context) {
+  private Client newClient(ServiceRequestContext context, Channel connection) {
     Caller caller = identify(context);
     String address = context.remoteAddress().getAddress().getHostAddress();
-    return new Client(caller, caller.serial() + '@' + address, new PooledWrites.Connection());
+    return new Client(
+        caller,
+        caller.serial() + '@' + address,
+        new PooledWrites.Connection(),
+        new UntakenReplies(connection, caller.account().replyBytes()));
   }
 
   private Caller identify(ServiceRequestContext context) {

@@ -28,6 +28,11 @@ public record Caller(
     return isOwner.get();
   }
 
+  /** Whether its untaken replies leave this identity no room for another large one. */
+  public boolean hasFilledItsShare() {
+    return UntakenReplies.fill(account.replyBytes());
+  }
+
   /** Whether a connection between these addresses stays on one machine. */
   static boolean staysOnOneMachine(InetAddress from, InetAddress to) {
     return from.isLoopbackAddress() || from.equals(to);

@@ -1,10 +1,16 @@
 package io.tidemark.server.front.request;
 
+import com.google.protobuf.Message;
 import io.netty.util.concurrent.EventExecutor;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.service.ReplicaService;
 import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.admission.Footprint;
 import io.tidemark.server.front.loop.Gatherer;
+import io.tidemark.wire.v1.BackupChunk;
+import io.tidemark.wire.v1.Reply;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +18,7 @@ import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
@@ -29,6 +36,11 @@ public final class Mailbox {
    * A stretched turn has the reads of several, and handing one over costs more than answering it.
    */
   private static final int READS_PER_STRETCHED_TURN = 4 * READS_PER_TURN;
+
+  private static final TidemarkException NO_ROOM =
+      TidemarkException.overloaded(
+          "this identity's share of the node has no room for so large a reply now",
+          Duration.ofMillis(500));
 
   private final EventExecutor loop;
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(TASKS_PER_TURN);
@@ -136,21 +148,43 @@ public final class Mailbox {
     }
   }
 
-  /** Posts a task that sends a reply, which counts meanwhile, or readers could run far ahead. */
-  public void postReply(Caller caller, int bytes, Runnable send) {
+  /**
+   * Posts the task that sends a read's answer, or, if the caller's share has no room for a large
+   * one, the task that refuses it. So a thread holds only the answer that it is making, and no read
+   * need reserve the largest that it could have.
+   */
+  public void offerAnswer(
+      Caller caller, Message answer, Runnable send, Consumer<TidemarkException> refuse) {
+    long bytes = Footprint.ofAnswer(answer);
+    if (bytes < CallContext.UNIT_BYTES
+        || caller.account().replyBytes().hasRoomFor(bytes)
+        || isForAnOperator(answer)) {
+      postReply(caller, bytes, send);
+    } else {
+      post(() -> refuse.accept(NO_ROOM));
+    }
+  }
+
+  /** Posts a task that sends a reply, which counts as untaken meanwhile if it is large. */
+  public void postReply(Caller caller, long bytes, Runnable send) {
     if (bytes < CallContext.UNIT_BYTES) {
       post(send);
       return;
     }
-    FairBudget.Share buffers = caller.account().bufferBytes();
-    buffers.take(bytes);
+    FairBudget.Share budget = caller.account().replyBytes();
+    budget.take(bytes);
     post(
         () -> {
           try {
             send.run();
           } finally {
-            buffers.release(bytes);
+            budget.release(bytes);
           }
         });
+  }
+
+  /** These are few, and must not fail because banks have stopped reading. */
+  private static boolean isForAnOperator(Message answer) {
+    return answer instanceof BackupChunk || (answer instanceof Reply reply && reply.hasAdmin());
   }
 }

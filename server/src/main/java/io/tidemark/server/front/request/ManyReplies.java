@@ -9,6 +9,7 @@ import io.tidemark.wire.v1.Reply;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The replies to the calls of one request, by their tags, within a bound in bytes. Thread-safe. */
@@ -33,11 +34,18 @@ public final class ManyReplies {
   }
 
   /** Keeps the reply, unless its call has one. */
-  public synchronized void add(Reply reply) {
+  public void add(Reply reply) {
+    add(reply, _ -> true);
+  }
+
+  /** The same, but a large reply is shortened unless {@code takeRoom} finds room for its size. */
+  synchronized void add(Reply reply, IntPredicate takeRoom) {
     int place = Math.toIntExact(reply.getTag());
     if (replies[place] == null) {
       int size = reply.getSerializedSize();
-      boolean fits = size <= SMALL_BYTES || bytes + size <= Limits.REQUEST_RESULTS_BYTES;
+      boolean fits =
+          size <= SMALL_BYTES
+              || (bytes + size <= Limits.REQUEST_RESULTS_BYTES && takeRoom.test(size));
       Reply kept = fits ? reply : shortened(reply);
       replies[place] = kept;
       bytes += kept.getSerializedSize();

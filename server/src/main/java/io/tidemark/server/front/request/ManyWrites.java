@@ -2,6 +2,7 @@ package io.tidemark.server.front.request;
 
 import com.google.common.base.Preconditions;
 import io.tidemark.replica.flow.Gate;
+import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class ManyWrites extends ReplyChannel {
   private final CompletableFuture<List<Reply>> answer = new CompletableFuture<>();
   private final Future<?> deadline;
   private long delayNanos;
+  private long resultBytes;
   private volatile boolean isOver;
 
   private ManyWrites(
@@ -69,8 +71,7 @@ public final class ManyWrites extends ReplyChannel {
   public void reply(Reply reply) {
     if (!isOver) {
       callContext.replied(reply);
-      replies.add(reply);
-      callContext.holdOutput(replies.heldBytes());
+      replies.add(reply, this::takeRoomForResult);
       answerIfComplete();
     }
   }
@@ -87,8 +88,25 @@ public final class ManyWrites extends ReplyChannel {
   }
 
   @Override
+  public boolean fillsItsShare() {
+    return callContext.fillsItsShare();
+  }
+
+  @Override
+  public boolean hasReserved(FairBudget.Share budget, long bytes) {
+    return callContext.hasReserved(budget, bytes);
+  }
+
+  @Override
   public boolean isGone() {
     return isOver;
+  }
+
+  /** Large results are charged as they come. Until the list is answered, they pause nothing. */
+  private boolean takeRoomForResult(int bytes) {
+    boolean hasRoom = caller().account().replyBytes().tryTake(bytes);
+    resultBytes += hasRoom ? bytes : 0;
+    return hasRoom;
   }
 
   private void giveUp() {
@@ -102,6 +120,8 @@ public final class ManyWrites extends ReplyChannel {
     }
     isOver = true;
     deadline.cancel(false);
+    callContext.holdOutput(replies.heldBytes());
+    caller().account().replyBytes().release(resultBytes);
     if (delayNanos == 0) {
       answer.complete(replies.all());
     } else {

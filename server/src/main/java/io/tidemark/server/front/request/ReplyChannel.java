@@ -3,6 +3,7 @@ package io.tidemark.server.front.request;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.answer.WriteCall;
+import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.TxReply;
 
@@ -58,8 +59,23 @@ public abstract class ReplyChannel implements WriteCall.Listener {
   /** Holds the client back, so that it cannot send its next request at once. */
   public void slowDown(long nanos) {}
 
-  /** Whether the client has left too many replies untaken. Any thread may call this. */
+  /**
+   * Whether the identity's untaken replies fill its share, and this connection has some of them. No
+   * other lack of memory may pause a write. Any thread may call this.
+   */
+  public boolean fillsItsShare() {
+    return false;
+  }
+
+  /**
+   * Whether the client has left too many replies untaken to read more. Any thread may call this.
+   */
   public boolean isBackedUp() {
+    return fillsItsShare();
+  }
+
+  /** Whether this charge was reserved before the request was parsed. It is then the caller's. */
+  public boolean hasReserved(FairBudget.Share budget, long bytes) {
     return false;
   }
 

@@ -5,6 +5,8 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.replica.flow.Gate;
+import io.tidemark.server.front.admission.FairBudget;
+import io.tidemark.server.front.admission.Footprint;
 import io.tidemark.wire.v1.ReadOptions;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Request;
@@ -50,7 +52,7 @@ public final class SingleRequest extends ReplyChannel {
   @Override
   public void reply(Reply reply) {
     callContext.replied(reply);
-    callContext.holdOutput(reply.getSerializedSize());
+    callContext.holdOutput(Footprint.ofAnswer(reply));
     if (held == null) {
       send(reply);
     } else {
@@ -113,6 +115,16 @@ public final class SingleRequest extends ReplyChannel {
   @Override
   public boolean takesNoCredit() {
     return true;
+  }
+
+  @Override
+  public boolean fillsItsShare() {
+    return callContext.fillsItsShare();
+  }
+
+  @Override
+  public boolean hasReserved(FairBudget.Share budget, long bytes) {
+    return callContext.hasReserved(budget, bytes);
   }
 
   @Override

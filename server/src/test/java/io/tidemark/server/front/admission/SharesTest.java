@@ -24,6 +24,18 @@ class SharesTest {
   }
 
   @Test
+  void aNewcomerFindsRoomAfterAllOtherBanksHaveTakenWhatTheyCan() {
+    var budget = new FairBudget(256 << 20);
+    for (int bank = 1; bank < FairBudget.NEWCOMERS; bank++) {
+      FairBudget.Share share = budget.newShare();
+      assertThat(share.tryTake(share.room())).isTrue();
+    }
+
+    assertThat(budget.newShare().tryTake(128 << 10)).isTrue();
+    assertThat(budget.used()).isLessThanOrEqualTo(FairBudget.ceilingOf(256 << 20));
+  }
+
+  @Test
   void whatIsReleasedCanBeTakenAgain() {
     var budget = new FairBudget(1024);
     FairBudget.Share share = budget.newShare();

@@ -164,6 +164,11 @@ final class Rig implements AutoCloseable {
     return metric(node, "tidemark_admission_held_bytes{budget=\"buffer\"}");
   }
 
+  /** What the node holds for writes, and for lists of them. */
+  double writeBytes(String node) {
+    return metric(node, "tidemark_admission_held_bytes{budget=\"write\"}");
+  }
+
   /** Asks the operations port. */
   Https.Answer probe(String node, String path) {
     return probe(cluster, node, path);

@@ -105,12 +105,12 @@ class RudeClientsIT {
             }
           });
       try {
-        await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) > 9 << 20);
+        await().atMost(PATIENCE).until(() -> rig.writeBytes(node) > 9 << 20);
       } finally {
         isSeen.set(true);
       }
     }
-    await().atMost(PATIENCE).until(() -> rig.bufferBytes(node) < 1 << 20);
+    await().atMost(PATIENCE).until(() -> rig.writeBytes(node) + rig.bufferBytes(node) < 1 << 20);
   }
 
   @Test

@@ -105,6 +105,30 @@ class SessionIT {
   }
 
   @Test
+  void aHalfClosedSessionEndsOnlyOnceItsPendingWritesAreFinal() throws Exception {
+    Grpc grpc = rig.grpc(rig.leader(), rig.admin()).withToken("leaving");
+    var write = put("leaving", "k", "v").setWait(Wait.WAIT_PENDING).setUntracked(true);
+    for (int toldPending = 0; toldPending < 20; ) {
+      var session = grpc.session();
+      session.write(
+          ClientMessage.newBuilder().addRequests(Request.newBuilder().setWrite(write)).build());
+      session.halfClose();
+
+      Set<Version> pending = new HashSet<>();
+      for (ServerMessage message = session.read(); message != null; message = session.read()) {
+        for (Reply reply : message.getRepliesList()) {
+          if (reply.getWrite().getStatus() == Status.STATUS_PENDING) {
+            pending.add(reply.getWrite().getTxid());
+            toldPending++;
+          }
+        }
+        message.getFinalsList().forEach(settled -> pending.remove(settled.getTxid()));
+      }
+      assertThat(pending).isEmpty();
+    }
+  }
+
+  @Test
   void aSessionIsWelcomedAnswersPingsAndHearsOfANewLeader() throws Exception {
     String follower = rig.follower();
     Grpc grpc = rig.grpc(follower, rig.admin());
@@ -361,7 +385,7 @@ class SessionIT {
     }
   }
 
-  private static <T, R> ClientCall<T, R> sendAndIgnore(
+  static <T, R> ClientCall<T, R> sendAndIgnore(
       Grpc client, MethodDescriptor<T, R> method, T request) {
     var call = client.channel().newCall(method, CallOptions.DEFAULT);
     call.start(new ClientCall.Listener<>() {}, new Metadata());
