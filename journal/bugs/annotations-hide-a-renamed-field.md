@@ -22,4 +22,6 @@ Any other field is excused only if the value that was read writes it back the sa
 **Cost.** Plain records keep the fast path. A row with a getter's field and a missing field is written once more for the comparison.
 A type with `@JsonAnySetter` takes every name, so only a missing primitive is suspect there. A new field of such a type should be boxed.
 
+**Failed try.** The first form of this fix left out `@JsonMerge`, which enters a deserializer by another method. A comparison of 27 annotated shapes with release 0.5.0 showed it.
+
 **What is left.** Two fields that swap names, and classes that are inner and not static.

@@ -102,12 +102,31 @@ final class WholeObject extends DelegatingDeserializer {
 
   @Override
   public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+    return bind(parser, context, null);
+  }
+
+  /** For a field that is merged into the value which its owner's constructor gave it. */
+  @Override
+  public Object deserialize(JsonParser parser, DeserializationContext context, Object into)
+      throws IOException {
+    return bind(parser, context, into);
+  }
+
+  private Object asUsual(JsonParser parser, DeserializationContext context, @Nullable Object into)
+      throws IOException {
+    return into == null
+        ? super.deserialize(parser, context)
+        : super.deserialize(parser, context, into);
+  }
+
+  private Object bind(JsonParser parser, DeserializationContext context, @Nullable Object into)
+      throws IOException {
     boolean isAtStart = parser.isExpectedStartObjectToken();
     // An object that names its type is already open.
     if (!(isAtStart || parser.hasToken(JsonToken.FIELD_NAME))
         || !(getDelegatee() instanceof BeanDeserializerBase type)
         || type.getValueInstantiator().canCreateUsingDelegate()) {
-      return super.deserialize(parser, context);
+      return asUsual(parser, context, into);
     }
     Object strictness = context.getAttribute(Strictness.class);
     boolean judgesForeign = strictness == Strictness.STORED || strictness == Strictness.ARGUMENTS;
@@ -116,11 +135,11 @@ final class WholeObject extends DelegatingDeserializer {
     var read =
         new FieldsRead(parser, name -> judgesForeign && !isUnwrapped && taker(type, name) == null);
     context.setAttribute(Tally.class, tally);
-    Object value = super.deserialize(read, context);
+    Object value = asUsual(read, context, into);
     context.setAttribute(Tally.class, outer);
 
     count(type, read, tally, context);
-    if (context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)) {
+    if (into == null && context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)) {
       for (SettableBeanProperty field : tally.missing) {
         // Jackson checks only those of a constructor.
         if (isAtStart && field.getType().isPrimitive() && !(field instanceof CreatorProperty)) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonMerge;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -127,6 +128,16 @@ class StoredRowTest {
         .hasMessageContaining("has the field \"amount\"");
     assertThat(Json.readStored(json("{'dropping':{'to':'b','amount':7}}"), Holder.class))
         .isEqualTo(new Holder(null, new Renamed("b", 0)));
+  }
+
+  static final class Merging {
+    @JsonMerge public RenamedInAClass payment = new RenamedInAClass();
+  }
+
+  @Test
+  void aRenameInAMergedPartIsAnError() {
+    assertThatThrownBy(() -> Json.readStored(json("{'payment':{'amount':7}}"), Merging.class))
+        .hasMessageContaining("has the field \"amount\"");
   }
 
   record Limit(@Nullable Long maxFee) {}
