@@ -78,7 +78,7 @@ final class Repair implements Transfers.Installer {
 
   private volatile long fetchedThrough = Long.MAX_VALUE;
   private volatile boolean staged;
-  private volatile boolean wantsRoom;
+  private final RoomWish roomWish = new RoomWish();
   private volatile long archiveDueNanos;
   private volatile Optional<RepairObstacle> obstacle = Optional.empty();
 
@@ -104,7 +104,7 @@ final class Repair implements Transfers.Installer {
       LOG.warn("A part of the log that was left out can be read again, and is taken back");
       return Optional.of(Opening.AS_IT_IS);
     }
-    if (wantsRoom && mayGiveUpNow(replica)) {
+    if (roomWish.holds(need()) && mayGiveUpNow(replica)) {
       LOG.warn("This node deletes its state, to make room for a peer's");
       return Optional.of(Opening.TO_MAKE_ROOM);
     }
@@ -240,7 +240,6 @@ final class Repair implements Transfers.Installer {
       throw new IOException("the checkpoint is not at " + position.id());
     }
     vet(position, true); // The log has grown during the copy.
-    wantsRoom = false;
     if (!storage.needsRepair()) {
       installation.install(folder, position);
     } else if (!canReplayAfter(position.seqno())) {
@@ -278,7 +277,7 @@ final class Repair implements Transfers.Installer {
 
   @Override
   public long spareBytes() {
-    return wantsRoom ? 0 : leftoverBytes() + stateBytes();
+    return roomWish.holds(need()) ? 0 : leftoverBytes() + stateBytes();
   }
 
   @Override
@@ -287,10 +286,20 @@ final class Repair implements Transfers.Installer {
     fromArchive.discard();
     storage.dropSetAside();
     if (!isEnough && storage.hasState()) {
-      wantsRoom = true;
+      roomWish.make(need());
     } else if (!isEnough) {
       StartupRecovery.deleteState(storage.folder());
     }
+  }
+
+  @Override
+  public void noteRoom() {
+    roomWish.withdraw();
+  }
+
+  private RoomWish.Need need() {
+    return new RoomWish.Need(
+        storage.needsRepair(), storage.engine().position().seqno(), transfers.neededSeqno());
   }
 
   private long leftoverBytes() {

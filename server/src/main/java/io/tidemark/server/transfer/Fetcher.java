@@ -92,6 +92,10 @@ final class Fetcher {
     neededSeqno = throughSeqno;
   }
 
+  long neededSeqno() {
+    return neededSeqno;
+  }
+
   /** The state is damaged: what was installed may be fetched again, and nothing replayed on it. */
   void beginRepair() {
     installedSeqno = -1;
@@ -323,6 +327,7 @@ final class Fetcher {
       waitForRoom(source, shortfall);
       return;
     }
+    installer.noteRoom();
     LOG.info(
         "Fetching the checkpoint at {} from {}: {} of {} bytes to go",
         position.id(),

@@ -92,6 +92,9 @@ public final class Transfers implements AutoCloseable {
      */
     default void makeRoom(long bytes) throws IOException {}
 
+    /** A peer's state fits as the disk is now, so no room need be made for it any more. */
+    default void noteRoom() {}
+
     /**
      * Ends an attempt at a repair in which no peer that answered had a sound state, and none could
      * be put together. It may take long, and no other attempt begins meanwhile.
@@ -206,6 +209,11 @@ public final class Transfers implements AutoCloseable {
     return neighbours.sourcesThrough(file.after() + 1, leader, neighbours.names()).stream()
         .map(peer -> neighbours.recordFileAfter(peer, file.after()))
         .toList();
+  }
+
+  /** How far the log's source had trimmed when a checkpoint was last needed. */
+  public long neededSeqno() {
+    return fetcher.neededSeqno();
   }
 
   public boolean isFetching() {
