@@ -11,8 +11,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.AtomicMoveNotSupportedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,6 +30,7 @@ public final class DataFolder implements AutoCloseable {
   private static final FileEnvelope MEMBERS = new FileEnvelope("TMMB", 1, "member list");
   private static final String MEMBERS_FILE = "members";
   private static final String LOCK_FILE = "lock";
+  private static final String NO_FILE = "never-made";
   private static final String RESTORING_FILE = "restoring";
   private static final Set<String> ALLOWED_WHEN_NEW =
       Set.of(
@@ -81,9 +85,7 @@ public final class DataFolder implements AutoCloseable {
   /** A checkpoint is linked out of the engine's folder, and a peer's is renamed into it. */
   private void requireOneVolume() {
     try {
-      if (!Files.notExists(enginePath())
-          && !Files.getAttribute(enginePath(), "unix:dev")
-              .equals(Files.getAttribute(path, "unix:dev"))) {
+      if (isMountedApart(enginePath())) {
         throw new RefusedException(
             path,
             "has engine/ on another volume, where it could never be repaired or catch up; move the"
@@ -92,6 +94,25 @@ public final class DataFolder implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot look into the data folder " + path, e);
     }
+  }
+
+  /**
+   * Whether no link or rename can lead from this folder into one of its parts. A bind mount has the
+   * same device, so only the kernel can tell. It refuses a rename between mounts before it looks
+   * for the file, and so the question changes nothing and needs no room.
+   */
+  private boolean isMountedApart(Path part) throws IOException {
+    if (Files.notExists(part)) {
+      return false;
+    }
+    try {
+      Files.move(path.resolve(NO_FILE), part.resolve(NO_FILE), StandardCopyOption.ATOMIC_MOVE);
+    } catch (AtomicMoveNotSupportedException _) {
+      return true;
+    } catch (FileSystemException _) {
+      // One mount may still have several devices, as it has with subvolumes.
+    }
+    return !Files.getAttribute(part, "unix:dev").equals(Files.getAttribute(path, "unix:dev"));
   }
 
   /**
@@ -227,8 +248,7 @@ public final class DataFolder implements AutoCloseable {
    */
   public Path logLinksPath() {
     try {
-      return !Files.notExists(logPath())
-              && !Files.getFileStore(logPath()).equals(Files.getFileStore(path))
+      return isMountedApart(logPath())
           ? logPath().resolve(".unflushed")
           : path.resolve("unflushed");
     } catch (IOException e) {
