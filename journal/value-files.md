@@ -42,9 +42,9 @@ A pass over all rows would be cheaper still for each key. After an upgrade it wo
 ## Traps found while designing
 
 - **A place in a write buffer or a cache can go stale,** since its value may move before the flush. So a reader asks its snapshot's row, and the flush believes a noted place only in a file that does not wane.
-- **A damaged table of recent rows can be left out and replayed from the log.** A moved row is as new as its table, but no entry of the log writes it. Such tables are now never left out.
+- **A damaged table of recent rows can be left out and replayed from the log.** A moved row is as new as its table, but no entry of the log writes it. So the repair [goes back to before the moved values](bugs/log-did-not-replace-moved-values.md).
 - **A file must outlast every snapshot that lists it,** and the flush that drops it must be durable first. Each snapshot holds the listed files, and the next is taken only after that flush, so one rule gives both.
-- **Expired history used to leave a full disk without taking any room.** Now a move must come first. So the engine and the log leave room for the deadest file's live values, and with under 256 MiB free a dead share of 4% is enough.
+- **Expired history used to leave a full disk without taking any room.** Now a move must come first. So the engine and the log leave room for [the largest move](bugs/expired-history-keeps-the-disk-full.md), and with under 256 MiB free a dead share of 4% is enough.
 
 ## Checks
 

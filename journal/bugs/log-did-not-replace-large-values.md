@@ -21,8 +21,7 @@ Kind: stall. State: fixed.
 | Replay the whole log whenever a file of values is damaged | That is up to 32 GiB, and a loss that is older than the log would show only after most of the state had been copied |
 | Give fillers at the first try | A peer may have the value |
 
-**What is still refused.** A table is left out only if it began after values last moved. A moved row is as new as its table, but no entry of the log writes it, and the state notes only its last move. So the node refuses there even if the moved values happen to be in the log, which a run on a real node confirmed.
-The same holds for a table that a compaction has stripped of its sequence numbers. Telling these cases apart needs a record of each move, which is a new stored format. It is a known issue, with the test `MosaicTest.theLogStandsInForATableOfMovedValuesThatItHolds`.
+**What is still refused.** A table that a compaction has stripped of its sequence numbers may hold rows of any age, and is never left out. A table of moved values was refused too, [until 0.6.0](log-did-not-replace-moved-values.md).
 
 **Tests.** `MosaicTest.theLogStandsInForTheNewestFileOfValues` and `theLogStandsInForATableWhoseReplacedValuesHaveExpired` were expected to fail before. `aLostValueThatTheLogDoesNotWriteAgainIsNotPassedOver` holds the refusal.
 `aLoneStateThatLacksLargeValuesGivesTheTrueStateOrNone` spoils one or two files after random rewrites and moves, and trims the log at random. Of 150 seeds, 88 gave the true state in the newest format and 50 in the earlier one, and the rest were refused. Two were refused for a filler.

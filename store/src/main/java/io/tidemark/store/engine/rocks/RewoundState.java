@@ -29,14 +29,14 @@ public final class RewoundState implements DamagedState, AutoCloseable {
   }
 
   /**
-   * Empty if no damage is that recent. The caller deletes the scratch folder.
+   * Empty if no damage is that recent, or in the history. The caller deletes the scratch folder.
    *
    * @param logBase the log has all that follows this version
    */
   public static Optional<RewoundState> of(Path database, Path scratch, TxId logBase)
       throws IOException {
     Path linked = new StateFolder(scratch).database();
-    Optional<TxId> byTables = LostTables.leaveOut(database, linked, logBase.seqno());
+    Optional<TxId> byTables = LostTables.leaveOut(database, linked, logBase);
     return Stream.concat(byTables.stream(), LostValues.wholeThrough(linked, logBase).stream())
         .min(Comparator.naturalOrder())
         .map(

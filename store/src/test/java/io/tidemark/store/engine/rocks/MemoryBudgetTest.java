@@ -91,7 +91,7 @@ class MemoryBudgetTest {
 
       rig.settle();
 
-      assertThat(values.list().files().values()).allMatch(file -> file.liveBytes() == 0);
+      assertThat(values.list().files().values()).allMatch(file -> file.liveFrameBytes() == 0);
       assertReadsAsTheModel(rig, versions);
     }
   }

@@ -10,7 +10,6 @@ import io.tidemark.api.Row;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RememberedKeys;
 import io.tidemark.store.data.RequestKeys;
@@ -371,6 +370,16 @@ class MosaicTest {
   }
 
   @Test
+  void aStateThatLacksATableOfItsHistoryIsItsOwnSource() throws Exception {
+    Rig rig = writeLargeRows(List.of("a"), List.of("a"));
+    Files.delete(tables("ahead", Column.UNDO).getFirst());
+
+    try (RewoundState rewound = rewound("ahead", 2).orElseThrow()) {
+      assertWholeFrom(rewound.reach().least(), rig, rewound);
+    }
+  }
+
+  @Test
   void aLostValueThatTheLogDoesNotWriteAgainIsNotPassedOver() throws Exception {
     Rig rig = writeLargeRows(List.of("a", "b"), List.of("a"));
     Files.delete(byAge(tables("ahead", Column.LARGE)).getLast());
@@ -383,9 +392,6 @@ class MosaicTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A lone node does not repair the table of values that have moved",
-      failsWith = "the state before the move")
   void theLogStandsInForATableOfMovedValuesThatItHolds() throws Exception {
     Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
     try (rig) {
@@ -411,6 +417,7 @@ class MosaicTest {
     }
     Files.delete(byAge(tables("ahead", Column.LARGE)).getLast());
 
+    assertThat(rewound("ahead", 2)).as("once the log lacks the moved values").isEmpty();
     try (RewoundState rewound = rewound("ahead", 1).orElse(null)) {
       assertThat(rewound).as("the state before the move").isNotNull();
       assertWholeFrom(rewound.reach().least(), rig, rewound);

@@ -238,7 +238,7 @@ class ValueFilesModelTest {
             });
     ValueList list = state.values().list();
     for (ValueFile file : list.files().values()) {
-      assertThat(file.liveBytes()).as(file.name()).isEqualTo(live.getOrDefault(file.number(), 0L));
+      assertThat(file.liveFrameBytes()).as(file.name()).isEqualTo(live.getOrDefault(file.number(), 0L));
     }
     assertThat(list.deadBytes()).isLessThanOrEqualTo(Math.max(4 << 20, list.bytes() / 4));
     assertThat(Trees.list(rig.folder.resolve("db")))

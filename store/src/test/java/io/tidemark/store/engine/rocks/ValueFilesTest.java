@@ -3,6 +3,7 @@ package io.tidemark.store.engine.rocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Lists;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Space;
@@ -98,6 +99,64 @@ class ValueFilesTest {
 
     assertThat(bytesOnDisk()).isLessThan(full - ALL_BYTES * 9 / 10);
     assertReadsAsTheModel(rig.engine.position());
+  }
+
+  @Test
+  void aTinyFileThatIsDeaderLeavesRoomForTheMoveOfALargeOne() throws IOException {
+    var options = Rig.SMALLEST.withMemoryBytes(1 << 30).withHistory(Duration.ofHours(1), 1 << 30);
+    rig = new Rig(temp, options);
+    write(key -> key == 0);
+    rig.engine.apply(IntStream.range(0, 6 * KEYS).mapToObj(this::put).toList());
+    rig.engine.flush();
+    writeAll();
+    rig.freeBytes = rig.engine.neededBytes();
+    long full = bytesOnDisk();
+
+    rig.pass(Duration.ofHours(2));
+    rig.settle();
+
+    assertThat(bytesOnDisk()).isLessThan(full - ALL_BYTES * 9 / 10);
+  }
+
+  @Test
+  void deletedRowsGiveBackTheSpaceOfTheirKeysEvenBesideLiveValues() throws IOException {
+    open(Duration.ZERO, 1 << 30);
+    write(key -> key == 0);
+    var keys =
+        IntStream.range(0, 12_000).mapToObj(i -> Rig.key(DETAILS, i + "k".repeat(1000))).toList();
+    for (List<byte[]> some : Lists.partition(keys, 1000)) {
+      rig.commit(writer -> some.forEach(key -> writer.write(key, new byte[600])));
+    }
+    writeAll();
+    for (List<byte[]> some : Lists.partition(keys, 1000)) {
+      rig.commit(writer -> some.forEach(key -> writer.write(key, null)));
+    }
+
+    rig.pass(Duration.ZERO);
+    rig.restart();
+    rig.settle();
+
+    assertThat(values().list().bytes()).isLessThan(ALL_BYTES + (1 << 20));
+    assertReadsAsTheModel(rig.engine.position());
+  }
+
+  @Test
+  void deadValuesGoThoughSomeViewIsAlwaysOpen() throws IOException {
+    open(Duration.ZERO, 1 << 30);
+    writeAll();
+    View backup = rig.engine.view();
+    for (int round = 0; round < 16; round++) {
+      writeMost();
+      try (View earlier = backup) {
+        backup = rig.engine.view();
+        rig.put(Rig.BALANCES, "next", "flush");
+        rig.pass(Duration.ZERO);
+        assertSame(earlier);
+      }
+      rig.settle();
+    }
+    assertThat(bytesOnDisk()).isLessThan(7 * ALL_BYTES);
+    backup.close();
   }
 
   @Test

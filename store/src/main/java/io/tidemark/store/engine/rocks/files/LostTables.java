@@ -1,6 +1,7 @@
 package io.tidemark.store.engine.rocks.files;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Comparators;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.BlobFiles;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDB;
 
@@ -37,25 +39,30 @@ public final class LostTables {
   /**
    * Fills {@code target} with links, and changes nothing in {@code folder}, which may be in use.
    *
-   * @param seqno only tables whose writes all came after this are left out
-   * @return the version after which writes are missing there. Empty if no table was left out
+   * @param logBase only tables whose rows the log has after this version are left out
+   * @return a version through which no write is missing there. Empty if there is neither such a
+   *     table nor one of the history, which no repair needs
    */
-  public static Optional<TxId> leaveOut(Path folder, Path target, long seqno) throws IOException {
+  public static Optional<TxId> leaveOut(Path folder, Path target, TxId logBase) throws IOException {
     Path list = link(folder, target);
     List<TxId> starts = new ArrayList<>();
     try (var database = Database.openDamaged(target)) {
       var spans = new TableSpans(database);
-      long movedAt = movedAt(database);
+      ValueList values = listOfValues(database);
       Supplier<Boolean> lacksBlobs = Suppliers.memoize(() -> lacksBlobs(database));
       for (LiveFileMetaData table : database.call(RocksDB::getLiveFilesMetaData)) {
         Column column = Column.named(table.columnFamilyName());
-        TxId after = spans.after(table);
-        if ((column.hasDeletes() || SoundTables.canRead(column))
-            && after.seqno() >= Math.max(1, seqno)
-            && (column != Column.LARGE || after.seqno() > movedAt)
+        Path file = target.resolve(DataFiles.nameOf(table));
+        TxId after =
+            column == Column.LARGE
+                ? beforeMovedRows(spans.after(table), values, spans, logBase)
+                : spans.after(table);
+        if (column == Column.UNDO && !DataFiles.isSound(file, OptionalInt.empty())) {
+          starts.add(ReachFile.read(target).reach().least());
+        } else if ((column.hasDeletes() || SoundTables.canRead(column))
+            && after.seqno() >= Math.max(1, logBase.seqno())
             && ((column == Column.LARGE && lacksBlobs.get())
-                || !DataFiles.isSound(
-                    target.resolve(DataFiles.nameOf(table)), OptionalInt.empty()))) {
+                || !DataFiles.isSound(file, OptionalInt.empty()))) {
           ManifestFile.removeTable(
               list, database.handle(column).getID(), table.level(), TableSpans.numberOf(table));
           starts.add(after);
@@ -63,6 +70,21 @@ public final class LostTables {
       }
     }
     return starts.stream().min(Comparator.naturalOrder());
+  }
+
+  /**
+   * A version before all rows of a table that was written after another. The row of a value that
+   * has moved is as new as its table, but the log has it as the older write that it is.
+   */
+  private static TxId beforeMovedRows(
+      TxId after, @Nullable ValueList values, TableSpans spans, TxId logBase) {
+    long oldest = values == null ? 0 : values.oldestMovedSince(after.seqno());
+    if (oldest > after.seqno()) {
+      return after;
+    }
+    return oldest > logBase.seqno()
+        ? Comparators.max(spans.markBefore(oldest), logBase)
+        : TxId.ZERO;
   }
 
   /** Whether one of RocksDB's own files of values is damaged. Any table may point into it. */
@@ -73,15 +95,15 @@ public final class LostTables {
             file -> !DataFiles.isSound(database.folder().resolve(file.getKey()), file.getValue()));
   }
 
-  /** The row of a value that has moved is as new as its table, yet the log would not write it. */
-  private static long movedAt(Database database) {
+  /** Null if it is damaged. */
+  private static @Nullable ValueList listOfValues(Database database) {
     try {
-      return ValueList.read(database.live()).movedAt();
+      return ValueList.read(database.live());
     } catch (EngineException e) {
       if (e.kind() != EngineException.Kind.DAMAGED) {
         throw e;
       }
-      return Long.MAX_VALUE;
+      return null;
     }
   }
 

@@ -106,7 +106,8 @@ public final class ValueCollector implements AutoCloseable {
 
   /** Makes one move, and says whether there was any to make. */
   private boolean step(long mostDeletedBytes) {
-    chooseWaning();
+    letSmallFilesWane();
+    letDeadestFilesWane();
     try {
       return move();
     } finally {
@@ -114,19 +115,25 @@ public final class ValueCollector implements AutoCloseable {
     }
   }
 
-  private void chooseWaning() {
-    List<ValueFile> open =
-        files.list().files().values().stream()
-            .filter(file -> files.acceptsHistory(file.number()))
-            .toList();
-    long bytes = open.stream().mapToLong(ValueFile::keysAt).sum();
-    long dead = open.stream().mapToLong(ValueFile::deadBytes).sum();
-    if (Tolerance.areTooMany(open.size(), bytes)) {
+  private List<ValueFile> notWaning() {
+    return files.list().files().values().stream()
+        .filter(file -> files.acceptsHistory(file.number()))
+        .toList();
+  }
+
+  private void letSmallFilesWane() {
+    List<ValueFile> open = notWaning();
+    if (Tolerance.areTooMany(open.size(), open.stream().mapToLong(ValueFile::bytes).sum())) {
       open.stream()
-          .filter(file -> file.keysAt() < Tolerance.SMALL_FILE_BYTES)
+          .filter(file -> file.bytes() < Tolerance.SMALL_FILE_BYTES)
           .forEach(files::letWane);
-      return;
     }
+  }
+
+  private void letDeadestFilesWane() {
+    List<ValueFile> open = notWaning();
+    long bytes = open.stream().mapToLong(ValueFile::bytes).sum();
+    long dead = open.stream().mapToLong(ValueFile::deadBytes).sum();
     long free = freeBytes.getAsLong();
     boolean hasRoom = Tolerance.hasRoom(free, files.list().bytes());
     Tolerance most =
@@ -147,14 +154,14 @@ public final class ValueCollector implements AutoCloseable {
     long forgottenThrough = flusher.forgottenThrough();
     List<ValueFile> ready =
         files.list().files().values().stream()
-            .filter(file -> !files.acceptsHistory(file.number()) && !files.hasOldReaders(file))
+            .filter(file -> !files.acceptsHistory(file.number()))
             .filter(file -> file.neededThrough() <= forgottenThrough)
             .sorted(ValueFile.DEADEST_FIRST)
             .toList();
     long room = freeBytes.getAsLong() - flusher.unflushedBytes() - MARGIN_BYTES;
     try (var move = new ValueMove(files)) {
       for (ValueFile file : ready) {
-        if (!closed && !move.isFull() && file.moveBytes() <= Math.max(0, room)) {
+        if (!closed && !move.isFull() && mayMove(file, room)) {
           move.empty(file);
           room -= file.moveBytes();
         }
@@ -166,5 +173,17 @@ public final class ValueCollector implements AutoCloseable {
       flusher.commit(move);
       return true;
     }
+  }
+
+  /**
+   * A file that an old reader holds stays beside its copy, so it waits while it is mostly alive. It
+   * must not wait longer: readers that overlap would hold it for ever.
+   */
+  private boolean mayMove(ValueFile file, long roomBytes) {
+    long leftBytes = roomBytes - file.moveBytes();
+    return file.moveBytes() == 0
+        || (files.hasOldReaders(file)
+            ? file.deadShare() >= 0.5 && leftBytes >= CRAMPED_BYTES
+            : leftBytes >= 0);
   }
 }

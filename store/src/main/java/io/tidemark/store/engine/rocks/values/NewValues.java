@@ -86,7 +86,7 @@ public final class NewValues implements AutoCloseable {
       return null;
     }
     if (!hasPriors) {
-      count(inRocksDb(row.copyKey()), false);
+      count(row, inRocksDb(row.copyKey()), false);
       return null;
     }
     long seqno = row.oldestSeqno();
@@ -107,11 +107,11 @@ public final class NewValues implements AutoCloseable {
     if (place != null
         && place.seqno() == seqno
         && (lacksBytes || files.acceptsHistory(place.file()))) {
-      count(place, true);
+      count(row, place, true);
       return place.standIn();
     }
     Check.that(!lacksBytes, "a prior that was left in its row is still there", seqno, afterSeqno);
-    count(place, false);
+    count(row, place, false);
     return null;
   }
 
@@ -147,11 +147,11 @@ public final class NewValues implements AutoCloseable {
     return ValuePlace.ofStored(files.database().live().get(Column.LARGE, key));
   }
 
-  private void count(@Nullable ValuePlace dead, boolean isInHistory) {
+  private void count(BufferedRow row, @Nullable ValuePlace dead, boolean isInHistory) {
     if (dead != null) {
       ValueFile file = changed.getOrDefault(dead.file(), before.files().get(dead.file()));
       Objects.requireNonNull(file, "a row points into a listed file");
-      changed.put(dead.file(), file.with(dead.frameBytes(), isInHistory ? lastSeqno : 0));
+      changed.put(dead.file(), file.with(dead.frameBytes(), row.keyLength(), isInHistory ? lastSeqno : 0));
       historyBytes += isInHistory ? dead.valueBytes() : 0;
     }
   }

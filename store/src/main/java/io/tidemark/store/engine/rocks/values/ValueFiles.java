@@ -83,7 +83,7 @@ public final class ValueFiles implements AutoCloseable {
     return list;
   }
 
-  /** The free disk that the first move would take. Without it, expired history could not go. */
+  /** The free disk that the largest move would take. Without it, dead values might never go. */
   public long neededBytes() {
     return neededBytes;
   }
@@ -242,11 +242,7 @@ public final class ValueFiles implements AutoCloseable {
   }
 
   private static long neededFor(ValueList list) {
-    return list.files().values().stream()
-        .filter(file -> file.deadBytes() > 0)
-        .min(ValueFile.DEADEST_FIRST)
-        .map(ValueFile::moveBytes)
-        .orElse(0L);
+    return list.files().values().stream().mapToLong(ValueFile::moveBytes).max().orElse(0);
   }
 
   private void enter(long number) {

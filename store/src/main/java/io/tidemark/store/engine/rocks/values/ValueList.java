@@ -27,19 +27,30 @@ public record ValueList(
 
   public static ValueList read(RecordSource source) {
     SortedMap<Long, ValueFile> files = new TreeMap<>();
-    source.scanMeta(
-        MetaKey.VALUE_FILE,
-        (_, stored) -> {
-          var file = ValueFile.decode(stored);
-          files.put(file.number(), file);
-        });
     List<ByteReader> heads = new ArrayList<>();
     source.scanMeta(MetaKey.VALUE_LIST, (_, stored) -> heads.add(new ByteReader(stored)));
     if (heads.isEmpty()) {
       return new ValueList(Long.MAX_VALUE, 0, 0, files);
     }
     ByteReader in = heads.getFirst();
-    return new ValueList(in.getNumber(), in.getNumber(), in.getNumber(), files);
+    var list = new ValueList(in.getNumber(), in.getNumber(), in.getNumber(), files);
+    source.scanMeta(
+        MetaKey.VALUE_FILE,
+        (_, stored) -> {
+          var file = ValueFile.decode(stored, list.movedAt);
+          files.put(file.number(), file);
+        });
+    return list;
+  }
+
+  /** No value that has moved at or after a position, and may still be in use, is older. */
+  public long oldestMovedSince(long positionSeqno) {
+    return files.values().stream()
+        .map(ValueFile::origin)
+        .filter(origin -> origin.movedAt() >= positionSeqno)
+        .mapToLong(ValueFile.Origin::oldestSeqno)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The name of each file, with the checksum that it was written with. */

@@ -75,7 +75,9 @@ public final class ValueMove implements AutoCloseable {
   public ValueList gather(long positionSeqno, long forgottenThrough, AtomicWrites writes) {
     ValueList before = files.list();
     Map<Long, ValueFile> changed = new TreeMap<>();
-    written.forEach(file -> changed.put(file.number(), file));
+    long oldestSeqno = copies.stream().mapToLong(copy -> copy.to.seqno()).min().orElse(0);
+    var origin = new ValueFile.Origin(positionSeqno, oldestSeqno);
+    written.forEach(file -> changed.put(file.number(), file.writtenBy(origin)));
     var stored = new ByteWriter(ValuePlace.MOST_BYTES);
     for (List<Copy> some : Lists.partition(copies, KEYS_AT_ONCE)) {
       Iterator<byte @Nullable []> rows = rowsOf(Lists.transform(some, Copy::key));
@@ -85,7 +87,8 @@ public final class ValueMove implements AutoCloseable {
           copy.to.appendStored(stored);
           writes.put(Column.LARGE, copy.key, stored);
         } else {
-          changed.computeIfPresent(copy.to.file(), (_, in) -> in.with(copy.to.frameBytes(), 0));
+          changed.computeIfPresent(
+              copy.to.file(), (_, in) -> in.with(copy.to.frameBytes(), copy.key.length, 0));
         }
       }
     }
@@ -95,7 +98,7 @@ public final class ValueMove implements AutoCloseable {
       if (file.neededThrough() <= forgottenThrough) {
         dropped.add(number);
       } else {
-        changed.put(number, file.with(file.liveBytes(), 0));
+        changed.put(number, file.with(file.liveFrameBytes(), 0, 0));
       }
     }
     long movedAt = copies.isEmpty() ? before.movedAt() : positionSeqno;

@@ -104,6 +104,7 @@ final class ValueWriter implements AutoCloseable {
     open = null;
     int sum = (int) checksum.getValue();
     DataFiles.checkJustWritten(begun.getLast(), sum);
-    finished.add(new ValueFile(number, keysAt, keysAt + ended.size(), sum, 0, 0));
+    int bytes = keysAt + ended.size();
+    finished.add(new ValueFile(number, keysAt, bytes, sum, 0, 0, 0, ValueFile.Origin.FLUSH));
   }
 }
