@@ -168,6 +168,7 @@ final class OpenState implements AutoCloseable {
             upkeep,
             freeBytes,
             () -> Math.min(keptHistoryBytes(), historyBytes / 4));
+    giveUpDamagedHistory();
     seeOldestHorizon();
     seeHorizon();
     undated.start(head.position().seqno());
@@ -303,8 +304,16 @@ final class OpenState implements AutoCloseable {
     states.reclaimed(drain.load(rows, flusher.withRoom(), clock.millis()), 0);
   }
 
-  /** Gives up the history that is past its limits, and what the horizon has let go. */
+  private void giveUpDamagedHistory() {
+    long through = database.damage().historyThrough();
+    states.current().runs().stream()
+        .takeWhile(run -> !run.young() && run.last().seqno() <= through)
+        .forEach(run -> retention.giveUpBefore(run.last()));
+  }
+
+  /** Gives up the history that is damaged or past its limits, and what the horizon has let go. */
   private void reclaim() {
+    giveUpDamagedHistory();
     pastSlices.releaseExpired();
     Layer.Builder writes = new Layer.Builder(flusher.withRoom());
     long now = clock.millis();

@@ -110,16 +110,16 @@ public final class RocksEngine implements Engine {
   }
 
   /**
-   * Damage that a read or the scrub has met. All else still works, so the owner chooses when to
-   * repair it.
+   * Damage that a read or the scrub has met, in a file that is still needed. All else still works,
+   * so the owner chooses when to repair it.
    */
   public Optional<EngineException> damage() {
-    return state.database().damage().or(state.record().files()::damage);
+    return state.database().damage().any().or(state.record().files()::damage);
   }
 
   /** Whether there is {@link #damage}, and all of it is in files of the record. */
   public boolean hasOnlyRecordDamage() {
-    return state.database().damage().isEmpty() && damage().isPresent();
+    return state.database().damage().any().isEmpty() && damage().isPresent();
   }
 
   /**
@@ -142,8 +142,8 @@ public final class RocksEngine implements Engine {
   }
 
   /**
-   * If that damage was an error in reading, checks the file again, and forgets it if that is sound.
-   * It says whether it did.
+   * Checks again each file whose damage was an error in reading, and forgets that if it is sound.
+   * It says whether that has ended all damage outside the record.
    */
   public boolean forgetPassedError() {
     return state.scrubber().forgetPassedError();

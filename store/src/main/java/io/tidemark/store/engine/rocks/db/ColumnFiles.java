@@ -1,9 +1,11 @@
 package io.tidemark.store.engine.rocks.db;
 
+import io.tidemark.store.engine.EngineException;
 import com.google.common.collect.Iterables;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
@@ -65,6 +67,10 @@ public record ColumnFiles(Database database, Column column) {
    * files of about {@code fileBytes} there. Says whether it could.
    */
   public boolean join(List<SstFileMetaData> files, int level, long fileBytes) {
+    // A compaction that meets damage stops all writes, which damaged history must not do.
+    if (column == Column.UNDO && !files.stream().allMatch(this::isSound)) {
+      return false;
+    }
     List<String> names = files.stream().map(SstFileMetaData::fileName).toList();
     return database.call(
         db -> {
@@ -82,6 +88,20 @@ public record ColumnFiles(Database database, Column column) {
             throw e;
           }
         });
+  }
+
+  /** Takes note of any damage, unless the table has been deleted meanwhile. */
+  private boolean isSound(SstFileMetaData table) {
+    String name = DataFiles.nameOf(table);
+    try {
+      DataFiles.check(database.folder().resolve(name), OptionalInt.empty(), _ -> {});
+      return true;
+    } catch (EngineException e) {
+      if (e.kind() == EngineException.Kind.DAMAGED && database.files().containsKey(name)) {
+        database.noteDamage(e);
+      }
+      return false;
+    }
   }
 
   /** About how many keys compacting a range rewrites. It takes all of level 0 one level down. */

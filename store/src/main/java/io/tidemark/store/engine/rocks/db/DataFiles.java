@@ -42,7 +42,6 @@ public final class DataFiles {
   private static final Pattern BLOB_FILE =
       Pattern.compile("blob_file_number: (\\d+) .*?checksum_value: (\\p{XDigit}*)");
 
-  private static final Pattern TABLE_FILE = Pattern.compile("/(\\d+\\.sst)");
 
   private static final int READ_BYTES = 1 << 20;
 
@@ -164,10 +163,9 @@ public final class DataFiles {
 
   /** Whether the damage is in a table that RocksDB does not use, as it failed its first reading. */
   static boolean isInUnusedTable(EngineException damage, RocksDB rocks) {
-    var table = TABLE_FILE.matcher(String.valueOf(damage.getMessage()));
-    return table.find()
-        && rocks.getLiveFilesMetaData().stream()
-            .noneMatch(file -> nameOf(file).equals(table.group(1)));
+    String name = Damage.fileOf(damage);
+    return name.endsWith(".sst")
+        && rocks.getLiveFilesMetaData().stream().noneMatch(file -> nameOf(file).equals(name));
   }
 
   public static int checksum(Path file, LongConsumer progress) throws IOException {

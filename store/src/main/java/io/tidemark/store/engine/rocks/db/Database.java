@@ -13,11 +13,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +26,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -74,7 +73,7 @@ public final class Database implements AutoCloseable {
   private final StampedLock gate = new StampedLock();
   private final RecordReader live;
   private final CheckedFiles checked;
-  private final AtomicReference<@Nullable EngineException> damage = new AtomicReference<>();
+  private final Damage damage = new Damage();
   private volatile Runnable beforeCall = () -> {};
   private volatile boolean compacts = true;
   private boolean closed;
@@ -136,7 +135,7 @@ public final class Database implements AutoCloseable {
           throw DataFiles.badlyStored(failure);
         }
         requireSoundNewFiles(failure);
-        noteDamage(failure);
+        damage.note(failure, rocks::getLiveFilesMetaData);
       }
       throw failure;
     } finally {
@@ -170,8 +169,8 @@ public final class Database implements AutoCloseable {
   }
 
   /** Damage that some call has met. */
-  public Optional<EngineException> damage() {
-    return Optional.ofNullable(damage.get());
+  public Damage damage() {
+    return damage;
   }
 
   public void run(Action action) {
@@ -328,12 +327,16 @@ public final class Database implements AutoCloseable {
 
   /** Takes note of damage that was found without a call. */
   public void noteDamage(EngineException found) {
-    damage.updateAndGet(known -> known == null || EngineFailures.mayPass(known) ? found : known);
+    damage.note(found, this::tablesIfOpen);
   }
 
-  /** Says whether it did, which it does not if more has been found since. */
-  public boolean forgetDamage(EngineException passed) {
-    return damage.compareAndSet(passed, null);
+  private List<LiveFileMetaData> tablesIfOpen() {
+    long stamp = gate.readLock();
+    try {
+      return closed ? List.of() : rocks.getLiveFilesMetaData();
+    } finally {
+      gate.unlockRead(stamp);
+    }
   }
 
   /** Waits for calls in progress. RocksDB flushes as it closes, unless the disk has failed. */

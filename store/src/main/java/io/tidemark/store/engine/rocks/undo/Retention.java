@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.undo;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineOptions;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class Retention {
 
   /** Gives up every version before one, pinned or not. */
   public synchronized void giveUpBefore(TxId version) {
-    oldest = version;
+    oldest = Comparators.max(oldest, version);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tidemark.store.engine.rocks.undo;
 
 import com.google.common.primitives.Longs;
 import io.tidemark.api.TxId;
+import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public final class StaleBlocks {
     drop(database, position.seqno() + 1, Long.MAX_VALUE);
     for (UndoRun run : UndoRun.readAll(database.live())) {
       if (run.overlap().isEmpty() && run.splitsKeys() && run.bytes() >= LEAST_SUSPECT_BYTES) {
-        database.write(run.withOverlap(overlapOf(run, database))::put);
+        measure(run, database);
       }
     }
   }
@@ -43,6 +44,17 @@ public final class StaleBlocks {
       // The next try may need their space.
       database.deleteFiles(Column.UNDO, from, to);
       database.deleteRange(Column.UNDO, from, to);
+    }
+  }
+
+  private static void measure(UndoRun run, Database database) {
+    try {
+      database.write(run.withOverlap(overlapOf(run, database))::put);
+    } catch (EngineException e) {
+      // A damaged run is given up, and needs no measure.
+      if (database.damage().historyThrough() < run.last().seqno()) {
+        throw e;
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks.upkeep;
 
+import com.google.common.collect.Maps;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.Database;
@@ -85,27 +86,26 @@ public final class Scrubber implements AutoCloseable {
     }
   }
 
-  /** Checks the file that could not be read, and says whether that has ended the damage. */
+  /** Checks the files that could not be read, and says whether that has ended the damage. */
   public boolean forgetPassedError() {
-    EngineException known = database.damage().filter(EngineFailures::mayPass).orElse(null);
-    if (known == null) {
+    Map<String, EngineException> known = database.damage().byFile();
+    if (known.isEmpty() || !known.values().stream().allMatch(EngineFailures::mayPass)) {
       return false;
     }
     try {
       ManifestFile.verify(database.folder());
-      for (Map.Entry<String, OptionalInt> file : files().entrySet()) {
-        if (String.valueOf(known.getMessage()).contains(file.getKey())) {
-          DataFiles.check(database.folder().resolve(file.getKey()), file.getValue(), _ -> {});
-        }
-      }
+      Maps.filterKeys(files(), known::containsKey)
+          .forEach((name, sum) -> DataFiles.check(database.folder().resolve(name), sum, _ -> {}));
     } catch (EngineException _) {
       return false;
     }
-    return database.forgetDamage(known);
+    known.forEach(database.damage()::forget);
+    return database.damage().any().isEmpty();
   }
 
-  /** Drain thread: begins a pass if one is due. */
+  /** Drain thread: forgets the damage of files that have gone, and begins a pass if one is due. */
   public void advance() {
+    database.damage().keepOnly(() -> files().keySet());
     if (manifestCheck.isDone() && clock.instant().isAfter(nextManifestCheck)) {
       nextManifestCheck = clock.instant().plus(BETWEEN_MANIFEST_CHECKS);
       manifestCheck = manifestThread.submit(this::checkManifest);
@@ -169,7 +169,7 @@ public final class Scrubber implements AutoCloseable {
                 + values.list().bytes()
                 + recordFiles.bytes());
     for (Map.Entry<String, OptionalInt> file : files) {
-      if (Thread.currentThread().isInterrupted() || database.damage().isPresent()) {
+      if (Thread.currentThread().isInterrupted() || database.damage().any().isPresent()) {
         return;
       }
       check(file.getKey(), file.getValue(), bytesPerSecond);

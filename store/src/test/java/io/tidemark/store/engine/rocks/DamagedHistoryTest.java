@@ -1,0 +1,156 @@
+package io.tidemark.store.engine.rocks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.primitives.Bytes;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.store.data.Space;
+import io.tidemark.store.engine.EngineException;
+import io.tidemark.store.engine.rocks.db.Column;
+import io.tidemark.store.engine.rocks.db.ColumnFiles;
+import io.tidemark.store.engine.rocks.db.DataFiles;
+import io.tidemark.store.history.History;
+import io.tidemark.store.os.Trees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One byte goes bad in a value that a later write has replaced. */
+class DamagedHistoryTest {
+  private static final Space DETAILS = Rig.SPACES.get(2);
+  private static final int KEYS = 5;
+
+  @TempDir Path temp;
+  private final List<TxId> versions = new ArrayList<>();
+  private Rig rig;
+
+  @BeforeEach
+  void open() {
+    var options = Rig.SMALLEST.withHistory(Duration.ofHours(1), 1 << 30);
+    rig = new Rig(temp.resolve("state"), options, Set.of());
+  }
+
+  @AfterEach
+  void close() {
+    rig.close();
+  }
+
+  @Test
+  void aReadThatMeetsDamageInATableOfTheHistoryOnlyShortensThat() throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    rig.engine.holdHistory(versions.getFirst()::seqno);
+    Path damaged = spoilMiddleValueOf(1);
+
+    assertReadMeetsDamage(Rig.BALANCES, 1);
+    assertThat(rig.engine.damage()).isEmpty();
+    rig.settle();
+
+    assertHistoryBeginsAt(2, damaged);
+  }
+
+  @Test
+  void aMergeOfSmallTablesOfTheHistoryStopsNoWriteForTheirDamage() throws IOException {
+    rewrite(Rig.BALANCES, 20, 20_000);
+    Path damaged = spoilMiddleValueOf(1);
+
+    rig.engine.state().upkeep().finish();
+    rig.engine.requireWritable();
+    rig.settle();
+
+    assertHistoryBeginsAt(2, damaged);
+  }
+
+  @Test
+  void aFileOfValuesCountsAsDamagedOnlyUntilItHasGone() throws IOException {
+    rewrite(DETAILS, 2, 1_000_000);
+    Path damaged = spoilMiddleValueOf(0);
+    assertReadMeetsDamage(DETAILS, 0);
+    rig.settle();
+    assertThat(rig.engine.damage()).isPresent();
+
+    rig.pass(Duration.ofHours(2));
+    rig.settle();
+    rig.engine.maintain();
+
+    assertHistoryBeginsAt(1, damaged);
+  }
+
+  private void rewrite(Space space, int times, int bytes) {
+    for (int version = 0; version < times; version++) {
+      var random = new Random(version);
+      rig.commit(
+          writer -> {
+            for (int key = 0; key < KEYS; key++) {
+              byte[] value = new byte[bytes];
+              random.nextBytes(value);
+              writer.write(Rig.key(space, "k" + key), value);
+            }
+          });
+      versions.add(rig.engine.flush());
+    }
+  }
+
+  /** A table's first and last blocks may be cached. Returns the file. */
+  private Path spoilMiddleValueOf(int version) throws IOException {
+    byte[] mark =
+        Rig.SPACES.stream()
+            .map(space -> rig.model.viewAt(versions.get(version)).get(Rig.key(space, "k2")))
+            .filter(value -> value != null)
+            .map(value -> value.bytes().slice(500, 600).array())
+            .findAny()
+            .orElseThrow();
+    for (Path file : Trees.list(rig.folder.resolve("db"))) {
+      byte[] bytes = isOfHistory(file) ? Files.readAllBytes(file) : new byte[0];
+      int at = Bytes.indexOf(bytes, mark);
+      if (at >= 0) {
+        bytes[at] ^= 1;
+        return Files.write(file, bytes);
+      }
+    }
+    throw new AssertionError("no file has the value");
+  }
+
+  private boolean isOfHistory(Path file) {
+    String name = file.getFileName().toString();
+    return name.startsWith("values-")
+        || new ColumnFiles(rig.engine.state().database(), Column.UNDO)
+            .levels().stream()
+                .flatMap(List::stream)
+                .anyMatch(table -> DataFiles.nameOf(table).equals(name));
+  }
+
+  private void assertReadMeetsDamage(Space space, int version) {
+    assertThatThrownBy(() -> rig.read(versions.get(version), space, "k2"))
+        .isInstanceOfSatisfying(
+            EngineException.class,
+            e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
+  }
+
+  private void assertHistoryBeginsAt(int version, Path damaged) {
+    assertThat(rig.engine.damage()).isEmpty();
+    assertThatThrownBy(() -> rig.engine.viewAt(versions.get(version - 1)))
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.TOO_OLD));
+    assertThat(rig.engine.state().database().files())
+        .doesNotContainKey(damaged.getFileName().toString());
+    versions.add(rig.put(Rig.BALANCES, "later", "write"));
+    assertThat(rig.engine.verifiedCheckpoint(temp.resolve("copy"), _ -> false))
+        .isEqualTo(versions.getLast());
+    for (TxId kept : versions.subList(version, versions.size())) {
+      assertThat(new History(rig.engine).digest(kept))
+          .isEqualTo(new History(rig.model).digest(kept));
+    }
+  }
+}
