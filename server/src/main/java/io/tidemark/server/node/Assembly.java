@@ -454,7 +454,6 @@ final class Assembly implements AutoCloseable {
     members = replica.membership();
     if (!isOnlyRelease && replica.consensus().isOnlyRelease()) {
       isOnlyRelease = true;
-      storage.engine().useNewestFormat();
     }
   }
 

@@ -26,13 +26,16 @@ final class RoomWish {
     madeAt.set(null);
   }
 
-  /** A state that has advanced since has found a log, and a later need takes a newly checked copy. */
+  /**
+   * A state that has advanced since has found a log, and a later need takes a newly checked copy.
+   */
   boolean holds(Need now) {
     Need then = madeAt.get();
     if (then == null) {
       return false;
     }
-    boolean holds = now.isDamaged || (now.position == then.position && now.position < now.peersLogBase);
+    boolean holds =
+        now.isDamaged || (now.position == then.position && now.position < now.peersLogBase);
     if (!holds) {
       madeAt.compareAndSet(then, null);
     }

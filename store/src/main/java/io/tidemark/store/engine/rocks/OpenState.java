@@ -76,7 +76,6 @@ final class OpenState implements AutoCloseable {
   private final RecordWriter record;
   private final ValueFiles values;
   private final ValueCollector collector;
-  private final BooleanSupplier isNewestFormat;
   private final ReadStates states;
   private final Flusher flusher;
   private final Drain drain;
@@ -102,7 +101,6 @@ final class OpenState implements AutoCloseable {
       LongSupplier pinned,
       Consumer<TxId> beforeFlush,
       LongSupplier freeBytes,
-      BooleanSupplier mayUseNewestFormat,
       BooleanSupplier defersWarming,
       Set<Shortcut> shortcuts) {
     database.checkNewFiles();
@@ -113,7 +111,6 @@ final class OpenState implements AutoCloseable {
     this.database = database;
     this.freeBytes = freeBytes;
     this.clock = clock;
-    isNewestFormat = head.isNewestFormat() ? () -> true : mayUseNewestFormat;
     values = new ValueFiles(database);
     historyBytes = options.historyBytes();
     StaleBlocks.recover(database, head.position());
@@ -441,11 +438,7 @@ final class OpenState implements AutoCloseable {
   }
 
   StateHeader head() {
-    return new StateHeader(
-        position(),
-        oldest(),
-        position().seqno() > record.filesAfter(),
-        isNewestFormat.getAsBoolean());
+    return new StateHeader(position(), oldest());
   }
 
   private void requireReserve() {

@@ -16,6 +16,7 @@ import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.Platform;
+import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.engine.rocks.files.GuardedOpening;
 import io.tidemark.store.engine.rocks.files.StateFolder;
@@ -47,7 +48,6 @@ public final class RocksEngine implements Engine {
   private volatile LongSupplier oldestPinned = () -> Long.MAX_VALUE;
   private volatile Consumer<TxId> beforeFlush = _ -> {};
   private volatile BooleanSupplier defersWarming = () -> false;
-  private volatile boolean mayUseNewestFormat;
   private final PinnedStates pinnedStates;
   private volatile OpenState state;
   private boolean closed;
@@ -159,14 +159,6 @@ public final class RocksEngine implements Engine {
     beforeFlush = listener;
   }
 
-  /**
-   * Any thread: says that no earlier release will have to read this state, or a copy of it. From
-   * its next flush on the state has the newest format, for good.
-   */
-  public void useNewestFormat() {
-    mayUseNewestFormat = true;
-  }
-
   /** Whether any version is pinned. */
   public boolean hasPins() {
     return oldestPinned.getAsLong() < Long.MAX_VALUE;
@@ -257,7 +249,7 @@ public final class RocksEngine implements Engine {
   /** Makes all that was loaded the durable state at a position, with no history before it. */
   public synchronized void finishLoad(TxId position) {
     var _ = flush();
-    state.database().write(state.head().beginningAt(position)::put);
+    state.database().write(new StateHeader(position, position)::put);
     state.database().flush();
     state.database().checkNewFiles();
     // The caches and the read state know only the position that they were opened at.
@@ -452,7 +444,6 @@ public final class RocksEngine implements Engine {
           () -> oldestPinned.getAsLong(),
           announce,
           freeBytes,
-          () -> mayUseNewestFormat,
           () -> defersWarming.getAsBoolean(),
           shortcuts);
     } catch (RuntimeException e) {

@@ -21,8 +21,8 @@
  * <h2>Formats</h2>
  *
  * <p>Numbers take seven bits to a byte, and <em>sized</em> means preceded by the length. The state
- * folder has version 6 (5 while a node may run 0.4.0, and 4 until the record's files begin),
- * batches 3, and backups 3. Those of 0.1.0 (3, 1 and 1) are still read, and unknown ones refused.
+ * folder has version 6, batches 3, and backups 3. All since those of 0.1.0 (3, 1 and 1) are still
+ * read, and unknown ones refused.
  *
  * <p><b>Key.</b> A family byte, the table's name, a zero byte, then the user's key. From 0, the
  * families are {@code small}, {@code large}, {@code append}, {@code requests} (of 0.1.0), {@code

@@ -26,7 +26,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** The disk stores one bit of one of RocksDB's new files of large values wrongly. */
+/**
+ * RocksDB moves the large values of an earlier release, and the disk stores one bit of the new file
+ * wrongly.
+ */
 class BadlyStoredValuesTest {
   private static final Space DETAILS = Rig.SPACES.get(2);
 
@@ -86,7 +89,7 @@ class BadlyStoredValuesTest {
 
   @ParameterizedTest
   @EnumSource(names = {"CRASH", "STOP"})
-  void aFlushThatEndsBeforeItHasReadItsBadFileBackIsMadeAgain(Next next) throws IOException {
+  void aFlushThatEndsBeforeABadFileHasBeenReadBackIsMadeAgain(Next next) throws IOException {
     try (Rig rig = withFlushedValues()) {
       List<Path> before = valueFiles(rig);
       write(rig);
@@ -94,6 +97,7 @@ class BadlyStoredValuesTest {
       assertThatThrownBy(rig.engine::flush).hasMessageContaining("staged-link");
       Files.delete(obstacle);
       Files.delete(rig.folder.resolve("db/staged-link"));
+      moveAllValues(rig);
       spoilNewFile(rig, before);
 
       if (next == Next.STOP) {
@@ -137,16 +141,21 @@ class BadlyStoredValuesTest {
   }
 
   private Rig withFlushedValues() {
-    Rig rig = Rig.inEarlierFormat(temp.resolve("state"), Rig.SMALLEST);
+    Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST);
     for (int flush = 0; flush < 2; flush++) {
-      write(rig);
-      rig.engine.flush();
+      prepare(rig);
+      rig.flushAsEarlierRelease();
     }
     log.clear();
     return rig;
   }
 
   private void write(Rig rig) {
+    prepare(rig);
+    rig.engine.apply(log);
+  }
+
+  private void prepare(Rig rig) {
     for (int row = 0; row < 10; row++) {
       String key = "k" + rig.model.position().seqno();
       byte[] value = new byte[4000];
@@ -157,7 +166,6 @@ class BadlyStoredValuesTest {
                 writer.write(Rig.key(DETAILS, key), value);
                 writer.write(Rig.key(Rig.BALANCES, key), new byte[8]);
               }));
-      rig.engine.apply(List.of(log.getLast()));
     }
   }
 
@@ -204,7 +212,7 @@ class BadlyStoredValuesTest {
 
   private static List<Path> valueFiles(Rig rig) throws IOException {
     return MoreFiles.listFiles(rig.folder.resolve("db")).stream()
-        .filter(file -> file.toString().endsWith(".blob"))
+        .filter(file -> file.getFileName().toString().matches("\\d+\\.blob"))
         .sorted()
         .toList();
   }

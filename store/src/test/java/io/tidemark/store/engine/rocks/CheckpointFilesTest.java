@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.EngineException;
-import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.StateFile;
 import io.tidemark.store.engine.rocks.files.ManifestFile;
-import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -33,23 +32,29 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(booleans = {true, false})
 class CheckpointFilesTest {
-  @Parameter boolean isAsOnANode;
+  @Parameter boolean isOfEarlierRelease;
   @TempDir Path temp;
   private Path checkpoint;
 
   @BeforeEach
   void makeCheckpoint() {
     checkpoint = temp.resolve("checkpoint");
-    try (Rig source = rigIn(temp.resolve("source"), Rig.SMALLEST)) {
+    try (Rig source = new Rig(temp.resolve("source"), Rig.SMALLEST)) {
       for (int flush = 0; flush < 2; flush++) {
-        source.commit(
-            writer -> {
-              for (int i = 0; i < 3000; i++) {
-                writer.write(Rig.key(Rig.BALANCES, "b/" + i), new byte[] {(byte) i});
-              }
-              writer.write(Rig.key(Rig.SPACES.get(2), "large"), new byte[5000]);
-            });
-        source.engine.flush();
+        TxBatch batch =
+            source.prepare(
+                writer -> {
+                  for (int i = 0; i < 3000; i++) {
+                    writer.write(Rig.key(Rig.BALANCES, "b/" + i), new byte[] {(byte) i});
+                  }
+                  writer.write(Rig.key(Rig.SPACES.get(2), "large"), new byte[5000]);
+                });
+        if (isOfEarlierRelease) {
+          source.flushAsEarlierRelease();
+        } else {
+          source.engine.apply(List.of(batch));
+          source.engine.flush();
+        }
       }
       source.engine.checkpoint(checkpoint);
     }
@@ -128,7 +133,7 @@ class CheckpointFilesTest {
     Path largest =
         Collections.max(dataFiles(), Comparator.comparingLong(file -> file.toFile().length()));
     Files.write(largest, new byte[(int) Files.size(largest)]);
-    try (Rig receiver = rigIn(temp.resolve("receiver"), Rig.SMALLEST)) {
+    try (Rig receiver = new Rig(temp.resolve("receiver"), Rig.SMALLEST)) {
       TxId version = receiver.put(Rig.BALANCES, "old", "state");
 
       assertThatThrownBy(() -> receiver.engine.replaceWith(checkpoint))
@@ -147,9 +152,5 @@ class CheckpointFilesTest {
     return MoreFiles.listFiles(checkpoint).stream()
         .filter(file -> file.toString().matches(".*\\.(sst|blob)"))
         .toList();
-  }
-
-  private Rig rigIn(Path folder, EngineOptions options) {
-    return new Rig(folder, options, Shortcut.ALL, isAsOnANode);
   }
 }

@@ -14,12 +14,10 @@ import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.EngineException;
-import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.history.History;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
@@ -35,26 +33,20 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDB;
 import org.rocksdb.SstFileMetaData;
 
 /** A flush is stopped at each step by a folder where it wants to make a file. */
-@ParameterizedClass
-@ValueSource(booleans = {true, false})
 class FlushTest {
-  @Parameter boolean isAsOnANode;
   @TempDir Path temp;
   private Rig rig;
   private final List<TxId> versions = new ArrayList<>();
 
   @BeforeEach
   void open() {
-    rig = rigIn(temp.resolve("state"), Rig.SMALLEST);
+    rig = new Rig(temp.resolve("state"), Rig.SMALLEST);
     writeEveryTable();
     rig.engine.flush();
     rig.restart();
@@ -128,7 +120,7 @@ class FlushTest {
     byte[] bytes = Files.readAllBytes(staged);
     bytes[bytes.length / 2] ^= 1;
     Files.write(staged, bytes);
-    assertThatThrownBy(() -> rigIn(copy, Rig.SMALLEST).close())
+    assertThatThrownBy(() -> new Rig(copy, Rig.SMALLEST).close())
         .isInstanceOfSatisfying(
             EngineException.class,
             e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
@@ -221,7 +213,7 @@ class FlushTest {
     var files = new ColumnFiles(rig.engine.state().database(), Column.DATED).levels();
     assertThat(files.getFirst()).isEmpty();
     assertThat(files.getLast()).hasSize(20);
-    try (Rig crashed = rigIn(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
+    try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
       assertThat(crashed.engine.position()).isEqualTo(versions.getLast());
       assertReadsAsTheModel(crashed);
     }
@@ -240,7 +232,7 @@ class FlushTest {
   void filesIngestedAgainAfterACrashChangeNothing() throws IOException {
     writeEveryTable();
     rig.engine.flush();
-    try (Rig crashed = rigIn(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
+    try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
       assertThat(crashed.engine.position()).isEqualTo(versions.getLast());
       assertReadsAsTheModel(crashed);
     }
@@ -252,7 +244,7 @@ class FlushTest {
     rig.engine.flush();
     Path copy = rig.filesOnDisk(temp.resolve("crashed"));
     Files.delete(copy.resolve("db/staged-2-append"));
-    assertThatThrownBy(() -> rigIn(copy, Rig.SMALLEST))
+    assertThatThrownBy(() -> new Rig(copy, Rig.SMALLEST))
         .isInstanceOfSatisfying(
             EngineException.class,
             e -> assertThat(e.kind()).isEqualTo(EngineException.Kind.DAMAGED));
@@ -301,9 +293,5 @@ class FlushTest {
             .isEqualTo(new History(rig.model).digest(version));
       }
     }
-  }
-
-  private Rig rigIn(Path folder, EngineOptions options) {
-    return new Rig(folder, options, Shortcut.ALL, isAsOnANode);
   }
 }

@@ -2,7 +2,10 @@ package io.tidemark.store.engine.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
@@ -12,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -39,20 +44,20 @@ class LargeValueCollectionTest {
       // collecting.
       var options = Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 20);
       var clock = InstantSource.fixed(Instant.now());
-      try (RocksEngine engine = RocksEngine.open(Path.of(arguments[0], "state"), options, clock)) {
+      try (var earlier = new EarlierState(Path.of(arguments[0], "state"))) {
         var random = new SplittableRandom(1);
-        byte[] value = new byte[16 << 10];
         for (int file = 0; file < FILES; file++) {
-          String suffix = "/" + file;
-          flush(
-              engine,
-              writer -> {
-                for (int i = 0; i < VALUES_EACH; i++) {
-                  random.nextBytes(value);
-                  writer.insert(Rig.key(DETAILS, i + suffix), value);
-                }
-              });
+          Map<Bytes, Versioned> rows = new HashMap<>();
+          for (int i = 0; i < VALUES_EACH; i++) {
+            byte[] value = new byte[16 << 10];
+            random.nextBytes(value);
+            rows.put(
+                Bytes.wrap(Rig.key(DETAILS, i + "/" + file)), new Versioned(1, file + 1, value));
+          }
+          earlier.flush(new TxId(1, file + 1), rows);
         }
+      }
+      try (RocksEngine engine = RocksEngine.open(Path.of(arguments[0], "state"), options, clock)) {
         // As inserts, so that no old value is read.
         flush(
             engine,

@@ -63,10 +63,10 @@ class MemoryBudgetTest {
 
   @Test
   void spilledHistoryIsReadBeforeAndAfterItsFlush() {
-    try (Rig rig = Rig.inEarlierFormat(temp.resolve("state"), Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
       List<TxId> versions =
           List.of(
-              fill(rig),
+              fillAsEarlierRelease(rig),
               deleteAll(rig),
               rig.put(DETAILS, "k3", "back"),
               rig.put(DETAILS, "k3", "again"));
@@ -114,9 +114,8 @@ class MemoryBudgetTest {
 
   @Test
   void whatWasSpilledBeforeACrashDoesNotMixWithTheReplay() throws IOException {
-    try (Rig rig = Rig.inEarlierFormat(temp.resolve("state"), Rig.SMALLEST)) {
-      TxId full = fill(rig);
-      rig.engine.flush();
+    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
+      TxId full = fillAsEarlierRelease(rig);
       deleteAll(rig);
       try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
         assertThat(crashed.engine.position()).isEqualTo(full);
@@ -133,9 +132,8 @@ class MemoryBudgetTest {
 
   @Test
   void historyThatIsWrittenAgainAfterACrashOutlastsTheRemovalOfTheFirstTry() throws IOException {
-    try (Rig rig = Rig.inEarlierFormat(temp.resolve("state"), Rig.SMALLEST)) {
-      TxId full = fill(rig);
-      rig.engine.flush();
+    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
+      TxId full = fillAsEarlierRelease(rig);
       deleteAll(rig);
 
       try (Rig crashed = new Rig(rig.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
@@ -157,10 +155,8 @@ class MemoryBudgetTest {
   @Test
   void historyThatIsLargerThanItsBudgetIsGivenUpAndNotWritten() {
     try (Rig rig =
-        Rig.inEarlierFormat(
-            temp.resolve("state"), Rig.SMALLEST.withHistory(Duration.ofHours(1), 3 << 20))) {
-      TxId full = fill(rig);
-      rig.engine.flush();
+        new Rig(temp.resolve("state"), Rig.SMALLEST.withHistory(Duration.ofHours(1), 3 << 20))) {
+      TxId full = fillAsEarlierRelease(rig);
       long before = rig.engine.stats().diskBytes();
       TxId empty = deleteAll(rig);
 
@@ -176,14 +172,24 @@ class MemoryBudgetTest {
   }
 
   private static TxId fill(Rig rig) {
+    return fill(rig, rig::commit);
+  }
+
+  /** The history cannot point to these values, and so has to copy them. */
+  private static TxId fillAsEarlierRelease(Rig rig) {
+    var _ = fill(rig, rig::prepare);
+    return rig.flushAsEarlierRelease();
+  }
+
+  private static TxId fill(Rig rig, Consumer<Consumer<BatchWriter>> commit) {
     Random random = new Random(1);
     for (int i = 0; i < 41; i++) {
       byte[] key = Rig.key(DETAILS, "k" + i % 40);
       byte[] value = new byte[200_000];
       random.nextBytes(value);
-      rig.commit(writer -> writer.write(key, value));
+      commit.accept(writer -> writer.write(key, value));
     }
-    return rig.engine.position();
+    return rig.model.position();
   }
 
   private static TxId deleteAll(Rig rig) {

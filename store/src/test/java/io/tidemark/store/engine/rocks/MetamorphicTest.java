@@ -66,21 +66,6 @@ class MetamorphicTest {
   @ParameterizedTest
   @MethodSource("tunings")
   void theAnswersDoNotDependOnTheTuning(long seed, Tuning tuning) {
-    assertSameAsTheReference(seed, tuning, true);
-  }
-
-  /** With all shortcuts and with none, on both seeds and both sizes of memory. */
-  static Stream<Arguments> someTunings() {
-    return tunings().limit(3);
-  }
-
-  @ParameterizedTest
-  @MethodSource("someTunings")
-  void theAnswersAreTheSameInAnEmbeddedStoresFormat(long seed, Tuning tuning) {
-    assertSameAsTheReference(seed, tuning, false);
-  }
-
-  private void assertSameAsTheReference(long seed, Tuning tuning, boolean isAsOnANode) {
     Store reference = new Store(new MemoryEngine(), WindowLimits.defaults());
     EngineOptions options =
         Rig.SMALLEST.withMemoryBytes(tuning.memoryBytes).withHistory(Duration.ofDays(1), 1 << 30);
@@ -89,7 +74,7 @@ class MetamorphicTest {
     Random schedule = new Random(tuning.scheduleSeed);
     List<TxId> versions = new ArrayList<>();
     long term = 1;
-    try (Rig rig = new Rig(temp, options, tuning.shortcuts, isAsOnANode)) {
+    try (Rig rig = new Rig(temp, options, tuning.shortcuts)) {
       Store tuned = new Store(rig.engine, limits);
       for (int step = 0; step < STEPS; step++) {
         for (int i = operations.nextInt(4); i >= 0; i--) {

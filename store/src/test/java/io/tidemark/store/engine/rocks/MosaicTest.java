@@ -18,13 +18,11 @@ import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.DamagedState;
 import io.tidemark.store.engine.EngineException;
-import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.files.SoundTables;
-import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.values.ValueList;
 import io.tidemark.store.history.RangeRepair;
 import io.tidemark.store.history.StateDigest;
@@ -47,7 +45,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,7 +64,7 @@ class MosaicTest {
   private final List<TxBatch> log = new ArrayList<>();
   private final List<UnusableState> opened = new ArrayList<>();
   private Random random = new Random(1);
-  private boolean isAsOnANode = true;
+  private boolean isOfEarlierRelease;
   @TempDir Path temp;
 
   @AfterEach
@@ -76,17 +73,8 @@ class MosaicTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "META, true",
-    "SMALL, true",
-    "APPEND, true",
-    "RECORD, true",
-    "UNDATED, true",
-    "UNDO, true",
-    "SMALL, false"
-  })
-  void oneLacksAFileOfValuesAndTheOtherATable(Column column, boolean isAsOnANode) throws Exception {
-    this.isAsOnANode = isAsOnANode;
+  @EnumSource(names = {"META", "SMALL", "APPEND", "RECORD", "UNDATED", "UNDO"})
+  void oneLacksAFileOfValuesAndTheOtherATable(Column column) throws Exception {
     Rig rig = run();
     Files.delete(files("ahead", ".blob").getFirst());
     Files.delete(tables("behind", column).getLast());
@@ -137,16 +125,8 @@ class MosaicTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "SMALL, true",
-    "LARGE, true",
-    "APPEND, true",
-    "RECORD, true",
-    "UNDATED, true",
-    "LARGE, false"
-  })
-  void theLogStandsInForARecentTable(Column column, boolean isAsOnANode) throws Exception {
-    this.isAsOnANode = isAsOnANode;
+  @EnumSource(names = {"SMALL", "LARGE", "APPEND", "RECORD", "UNDATED"})
+  void theLogStandsInForARecentTable(Column column) throws Exception {
     Rig rig = run(Database::endCompactions);
     Files.delete(byAge(tables("ahead", column)).get(2));
 
@@ -191,7 +171,7 @@ class MosaicTest {
             writer -> writer.write(fleeting, null),
             writer -> writer.insert(fleeting, new byte[8]),
             writer -> writer.write(fleeting, null));
-    Rig rig = rigIn(temp.resolve(prefix + "ahead"), Rig.SMALLEST);
+    Rig rig = new Rig(temp.resolve(prefix + "ahead"), Rig.SMALLEST);
     try (rig;
         var behind = RocksEngine.open(temp.resolve(prefix + "behind"), Rig.SMALLEST)) {
       for (int seqno = 1; seqno <= steps.size(); seqno++) {
@@ -242,7 +222,7 @@ class MosaicTest {
   @Test
   void aRowThatALostTableHadHiddenDoesNotComeBack() throws Exception {
     byte[] key = Rig.key(Rig.BALANCES, "k");
-    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST);
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
     try (rig) {
       for (int seqno = 1; seqno <= 4; seqno++) {
         boolean inserts = seqno % 2 == 1;
@@ -270,13 +250,11 @@ class MosaicTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seedsAndFormats")
-  void aStateThatWasCompactedAndRestartedAtRandomIsRewoundExactly(long seed, boolean isAsOnANode)
-      throws Exception {
-    this.isAsOnANode = isAsOnANode;
+  @MethodSource("seeds")
+  void aStateThatWasCompactedAndRestartedAtRandomIsRewoundExactly(long seed) throws Exception {
     random = new Random(seed);
     List<Column> columns = List.of(Column.SMALL, Column.LARGE, Column.APPEND, Column.UNDATED);
-    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST);
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
     try (rig) {
       for (int seqno = 1; seqno <= AHEAD; seqno++) {
         try (View before = rig.model.view()) {
@@ -335,8 +313,8 @@ class MosaicTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theLogStandsInForTheNewestFileOfValues(boolean isAsOnANode) throws Exception {
-    this.isAsOnANode = isAsOnANode;
+  void theLogStandsInForTheNewestFileOfValues(boolean isOfEarlierRelease) throws Exception {
+    this.isOfEarlierRelease = isOfEarlierRelease;
     Rig rig = rewriteLargeValues(Duration.ofHours(1));
     Path newest = files("ahead", ".blob").getLast();
     Files.write(newest, new byte[(int) Files.size(newest)]);
@@ -393,7 +371,7 @@ class MosaicTest {
 
   @Test
   void theLogStandsInForATableOfMovedValuesThatItHolds() throws Exception {
-    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
     try (rig) {
       rig.engine.state().database().endCompactions();
       // The log begins after the first write. The third leaves few live values in the second's
@@ -426,7 +404,7 @@ class MosaicTest {
 
   /** Each key in a transaction of its own, and each list in a flush. */
   private Rig writeLargeRows(List<String> first, List<String> second) {
-    try (Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST)) {
       rig.engine.state().database().endCompactions();
       for (List<String> keys : List.of(first, second)) {
         for (String key : keys) {
@@ -442,14 +420,16 @@ class MosaicTest {
   /** Values die, move and expire at random. Then one or two of their files or tables are lost. */
   @ParameterizedTest
   @MethodSource("seedsAndFormats")
-  void aLoneStateThatLacksLargeValuesGivesTheTrueStateOrNone(long seed, boolean isAsOnANode)
+  void aLoneStateThatLacksLargeValuesGivesTheTrueStateOrNone(long seed, boolean isUpgraded)
       throws Exception {
-    this.isAsOnANode = isAsOnANode;
     random = new Random(seed);
-    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
     try (rig) {
       for (int seqno = 1; seqno <= 24; seqno++) {
         log.add(rig.prepare(this::rewriteSomeLargeRows));
+        if (isUpgraded && seqno <= 12) {
+          rig.flushAsEarlierRelease();
+        }
         rig.engine.apply(List.of(log.getLast()));
         if (random.nextInt(4) == 0) {
           rig.pass(Duration.ofSeconds(1));
@@ -470,15 +450,7 @@ class MosaicTest {
     }
   }
 
-  /** A flush leaves a mark only if it writes a table itself, as for any request's ID. */
-  private void writeSmallRowIfEmbedded(BatchWriter writer) {
-    if (!isAsOnANode) {
-      writer.write(Rig.key(Rig.BALANCES, "a"), noise(8));
-    }
-  }
-
   private void rewriteSomeLargeRows(BatchWriter writer) {
-    writeSmallRowIfEmbedded(writer);
     for (int key = 0; key < 40; key++) {
       if (random.nextInt(2 + key / 4) == 0) {
         writer.write(Rig.key(DETAILS, "k" + key), random.nextInt(8) == 0 ? null : noise(50_000));
@@ -496,25 +468,24 @@ class MosaicTest {
 
   /** Three times, each with a flush of its own. */
   private Rig rewriteLargeValues(Duration history) {
-    Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST.withHistory(history, 1 << 30));
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST.withHistory(history, 1 << 30));
     try (rig) {
-      if (!isAsOnANode) {
-        // RocksDB may reclaim the dead values by merging all tables into one of no known age.
-        rig.engine.state().database().endCompactions();
-      }
       for (int version = 0; version < 3; version++) {
         log.add(
             rig.prepare(
                 writer -> {
-                  writeSmallRowIfEmbedded(writer);
                   for (int key = 0; key < 120; key++) {
                     writer.write(Rig.key(DETAILS, "k" + key), noise(50_000));
                   }
                 }));
-        rig.engine.apply(List.of(log.getLast()));
-        rig.engine.flush();
+        if (isOfEarlierRelease) {
+          rig.flushAsEarlierRelease();
+        } else {
+          rig.engine.apply(List.of(log.getLast()));
+          rig.engine.flush();
+        }
       }
-      for (int round = 0; round < 3; round++) {
+      for (int round = 0; !isOfEarlierRelease && round < 3; round++) {
         rig.pass(Duration.ofSeconds(1));
         rig.engine.state().collector().finish();
       }
@@ -626,8 +597,13 @@ class MosaicTest {
 
   @Test
   void filesThatAreOlderThanTheirReachAreRefused() throws Exception {
-    // In this format RocksDB counts each large row, so the replica that is ahead has counted more.
-    Rig rig = run(Rig.inEarlierFormat(temp.resolve("ahead"), Rig.SMALLEST), _ -> {});
+    Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
+    // The replica that is ahead flushes less often, but RocksDB must have counted more writes
+    // there.
+    for (int write = 0; write < 1000; write++) {
+      rig.engine.state().database().write(rig.engine.state().head()::put);
+    }
+    run(rig, _ -> {});
     for (Path file : tables("behind", Column.META)) {
       Files.delete(file);
     }
@@ -641,9 +617,8 @@ class MosaicTest {
   }
 
   @ParameterizedTest
-  @MethodSource("seedsAndFormats")
-  void anyDamageGivesTheTrueStateOrNone(long seed, boolean isAsOnANode) throws Exception {
-    this.isAsOnANode = isAsOnANode;
+  @MethodSource("seeds")
+  void anyDamageGivesTheTrueStateOrNone(long seed) throws Exception {
     random = new Random(seed);
     Rig rig = run();
     for (String replica : List.of("ahead", "behind")) {
@@ -651,10 +626,6 @@ class MosaicTest {
     }
 
     assertWholeOrRefused(rig);
-  }
-
-  private Rig rigIn(Path folder, EngineOptions options) {
-    return new Rig(folder, options, Shortcut.ALL, isAsOnANode);
   }
 
   private void spoilSome(List<Path> all, int count) throws IOException {
@@ -677,11 +648,11 @@ class MosaicTest {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 4));
   }
 
-  /** Every other seed also runs in an embedded store's format. */
+  /** Each seed runs on a new state, and on one that an earlier release has begun. */
   static Stream<Arguments> seedsAndFormats() {
     return Stream.concat(
-        seeds().mapToObj(seed -> Arguments.of(seed, true)),
-        seeds().filter(seed -> seed % 2 == 1).mapToObj(seed -> Arguments.of(seed, false)));
+        seeds().mapToObj(seed -> Arguments.of(seed, false)),
+        seeds().mapToObj(seed -> Arguments.of(seed, true)));
   }
 
   private void spoil(Path file) throws IOException {
@@ -701,7 +672,7 @@ class MosaicTest {
   }
 
   private Rig run(Consumer<Database> prepare) {
-    return run(rigIn(temp.resolve("ahead"), Rig.SMALLEST), prepare);
+    return run(new Rig(temp.resolve("ahead"), Rig.SMALLEST), prepare);
   }
 
   private Rig run(Rig rig, Consumer<Database> prepare) {
@@ -730,7 +701,7 @@ class MosaicTest {
 
   /** The same with many tables that each overlap the one before, and so stay in level 0. */
   private Rig runUncompacted() {
-    try (Rig rig = rigIn(temp.resolve("ahead"), Rig.SMALLEST);
+    try (Rig rig = new Rig(temp.resolve("ahead"), Rig.SMALLEST);
         var behind = RocksEngine.open(temp.resolve("behind"), Rig.SMALLEST)) {
       rig.engine.state().database().endCompactions();
       behind.state().database().endCompactions();

@@ -2,8 +2,10 @@ package io.tidemark.store.engine.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.api.Bytes;
+import io.tidemark.api.TxId;
 import io.tidemark.store.data.Space;
-import io.tidemark.store.data.batch.BatchWriter;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import java.io.IOException;
@@ -11,13 +13,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Under a light load each flush adds a small file of large values, and each stays open. */
+/** Under a light load each flush of release 0.4.0 added a small file of values. Each stays open. */
 class OpenFilesTest {
   private static final Space DETAILS = Rig.SPACES.get(2);
 
@@ -30,18 +32,16 @@ class OpenFilesTest {
       throws IOException {
     var options = Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 20);
     var clock = InstantSource.fixed(Instant.parse("2030-01-31T08:00:00Z"));
-    try (RocksEngine engine = RocksEngine.open(folder.resolve("state"), options, clock)) {
+    try (var earlier = new EarlierState(folder.resolve("state"))) {
       var random = new SplittableRandom(1);
       byte[] value = new byte[1000];
       for (int i = 1; i <= MOST_FILES + 100; i++) {
-        var writer = new BatchWriter();
-        writer.begin(1, i, 0);
         random.nextBytes(value);
-        writer.insert(Rig.key(DETAILS, "k" + (keysRise ? 10_000 + i : random.nextLong())), value);
-        writer.endTransaction();
-        engine.apply(List.of(writer.seal()));
-        engine.flush();
+        byte[] key = Rig.key(DETAILS, "k" + (keysRise ? 10_000 + i : random.nextLong()));
+        earlier.flush(new TxId(1, i), Map.of(Bytes.wrap(key), new Versioned(1, i, value)));
       }
+    }
+    try (RocksEngine engine = RocksEngine.open(folder.resolve("state"), options, clock)) {
 
       engine.state().upkeep().finish();
 

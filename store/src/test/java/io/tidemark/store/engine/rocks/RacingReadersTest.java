@@ -8,7 +8,6 @@ import io.tidemark.store.data.Versioned;
 import io.tidemark.store.engine.Cursor;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
-import io.tidemark.store.engine.rocks.read.Shortcut;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -21,27 +20,20 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Transaction N rewrites key N modulo {@link #KEYS} in every table, and adds a guest that stays for
  * {@link #STAY} transactions. So any version is known.
  */
-@ParameterizedClass
-@ValueSource(booleans = {true, false})
 class RacingReadersTest {
   private static final int KEYS = 7;
   private static final int STAY = 60;
-
-  @Parameter boolean isAsOnANode;
 
   @Test
   void readersSeeTheirVersionWhileCachesAreWrittenAndBuffersAreReused(@TempDir Path folder)
       throws InterruptedException, ExecutionException {
     AtomicBoolean done = new AtomicBoolean();
-    try (Rig rig = new Rig(folder, Rig.SMALLEST, Shortcut.ALL, isAsOnANode);
+    try (Rig rig = new Rig(folder, Rig.SMALLEST);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       write(rig, 3 * KEYS);
       List<Future<?>> readers =

@@ -8,11 +8,9 @@ import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.store.data.Space;
-import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.history.History;
 import io.tidemark.store.history.Pin;
 import io.tidemark.store.history.PinLimits;
@@ -23,22 +21,16 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass
-@ValueSource(booleans = {true, false})
 class RetentionTest {
   private static final Duration KEPT = Duration.ofMinutes(15);
   private static final Space DETAILS = Rig.SPACES.get(2);
 
-  @Parameter boolean isAsOnANode;
   @TempDir Path temp;
 
   @Test
   void aVersionPastTheRetentionIsRefusedNamingTheOldestEvenInAnOpenView() {
-    try (Rig rig = rigIn(temp, Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       TxId first = rig.put(BALANCES, "a", "1");
       TxId second = rig.put(BALANCES, "a", "2");
       rig.pass(KEPT.minusSeconds(1));
@@ -57,8 +49,8 @@ class RetentionTest {
 
   @Test
   void aPinOutlastsTheInstallOfACheckpointThatLacksItsVersion() {
-    try (Rig rig = rigIn(temp.resolve("behind"), Rig.SMALLEST);
-        Rig source = rigIn(temp.resolve("source"), Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp.resolve("behind"), Rig.SMALLEST);
+        Rig source = new Rig(temp.resolve("source"), Rig.SMALLEST)) {
       History history = new History(rig.engine);
       TxId pinned = rig.put(BALANCES, "a", "pinned");
       Pin pin = history.pin("auditor", pinned, Duration.ZERO);
@@ -87,8 +79,8 @@ class RetentionTest {
 
   @Test
   void aPinOutlastsARestartAfterTheInstallOfACheckpointThatLacksItsVersion() {
-    try (Rig rig = rigIn(temp.resolve("behind"), Rig.SMALLEST);
-        Rig source = rigIn(temp.resolve("source"), Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp.resolve("behind"), Rig.SMALLEST);
+        Rig source = new Rig(temp.resolve("source"), Rig.SMALLEST)) {
       History before = new History(rig.engine);
       TxId pinned = rig.put(BALANCES, "a", "pinned");
       Pin pin = before.pin("auditor", pinned, Duration.ZERO);
@@ -113,7 +105,7 @@ class RetentionTest {
 
   @Test
   void nothingGoesForItsAgeUntilTheTimeIsKnown() {
-    try (Rig rig = rigIn(temp, Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       var known = new AtomicBoolean();
       History history = new History(rig.engine);
       history.holdUntil(known::get);
@@ -132,7 +124,7 @@ class RetentionTest {
 
   @Test
   void aPeersPinHoldsHistoryAndIsNotPassedOn() {
-    try (Rig rig = rigIn(temp, Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       History history = new History(rig.engine);
       TxId pinned = rig.put(BALANCES, "a", "pinned");
       history.holdFor("west-1", pinned);
@@ -152,7 +144,7 @@ class RetentionTest {
 
   @Test
   void aPinOutlastsTheRetentionWhileItIsRenewedAndNoLonger() {
-    try (Rig rig = rigIn(temp, Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       History history = new History(rig.engine, PinLimits.DEFAULT, () -> rig.nowMillis * 1_000_000);
       TxId pinned = rig.put(BALANCES, "a", "pinned");
       Pin pin = history.pin("auditor", pinned, Duration.ofMinutes(10));
@@ -173,7 +165,7 @@ class RetentionTest {
   @Test
   void theDiskBudgetOvertakesAPinAndFreesTheFiles() throws IOException {
     long budget = 4 << 20;
-    try (Rig rig = rigIn(temp.resolve("state"), Rig.SMALLEST.withHistory(KEPT, budget))) {
+    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST.withHistory(KEPT, budget))) {
       History history = new History(rig.engine);
       Pin pin = history.pin("auditor", rig.put(DETAILS, "a", "pinned"), Duration.ofMinutes(10));
       Random random = new Random(1);
@@ -199,7 +191,7 @@ class RetentionTest {
 
   @Test
   void aCrashWhileReclaimingLeavesNoVersionWithoutItsHistory() throws IOException {
-    try (Rig rig = rigIn(temp.resolve("state"), Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp.resolve("state"), Rig.SMALLEST)) {
       TxId first = rig.put(BALANCES, "a", "1");
       for (int i = 0; i < 3; i++) {
         rig.put(BALANCES, "a", "later");
@@ -210,7 +202,7 @@ class RetentionTest {
       rig.engine.flush();
       rig.engine.maintain();
       Path copy = rig.filesOnDisk(temp.resolve("crashed"));
-      try (Rig crashed = rigIn(copy, Rig.SMALLEST)) {
+      try (Rig crashed = new Rig(copy, Rig.SMALLEST)) {
         if (crashed.engine.oldest().equals(TxId.ZERO)) {
           assertThat(crashed.read(first, BALANCES, "a")).isEqualTo("1");
         } else {
@@ -222,7 +214,7 @@ class RetentionTest {
 
   @Test
   void aScanOfThePastRestoresMoreDeletedRowsThanOneChunkHolds() {
-    try (Rig rig = rigIn(temp, Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       for (int i = 0; i < 40; i++) {
         rig.put(DETAILS, "k" + (i * 7 % 40), "x".repeat(1_000_000));
       }
@@ -248,7 +240,7 @@ class RetentionTest {
 
   @Test
   void historyIsStillReclaimedAfterAClockThatRanAhead() {
-    try (Rig rig = rigIn(temp, Rig.SMALLEST)) {
+    try (Rig rig = new Rig(temp, Rig.SMALLEST)) {
       rig.put(Rig.BALANCES, "a", "1");
       rig.nowMillis += Duration.ofDays(365).toMillis();
       rig.put(Rig.BALANCES, "a", "2");
@@ -260,9 +252,5 @@ class RetentionTest {
 
       assertThat(rig.engine.oldest()).isEqualTo(later);
     }
-  }
-
-  private Rig rigIn(Path folder, EngineOptions options) {
-    return new Rig(folder, options, Shortcut.ALL, isAsOnANode);
   }
 }

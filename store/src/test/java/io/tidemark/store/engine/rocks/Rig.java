@@ -28,8 +28,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A real engine and the model beside it, with a clock and a disk that the test controls. */
 public final class Rig implements AutoCloseable {
@@ -55,28 +57,16 @@ public final class Rig implements AutoCloseable {
   public boolean isDated;
 
   private final Set<Shortcut> shortcuts;
-  private boolean isNewestFormat;
 
   public Rig(Path folder, EngineOptions options) {
     this(folder, options, Shortcut.ALL);
   }
 
   Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts) {
-    this(folder, options, shortcuts, true);
-  }
-
-  /** An embedded store leaves its large values to RocksDB. */
-  Rig(Path folder, EngineOptions options, Set<Shortcut> shortcuts, boolean isNewestFormat) {
-    this.isNewestFormat = isNewestFormat;
     this.shortcuts = shortcuts;
     this.folder = folder;
     this.options = options;
     this.engine = open();
-  }
-
-  /** One like a node's before its upgrade has ended: RocksDB has its large values. */
-  public static Rig inEarlierFormat(Path folder, EngineOptions options) {
-    return new Rig(folder, options, Shortcut.ALL, false);
   }
 
   public static byte[] key(Space space, String text) {
@@ -99,22 +89,40 @@ public final class Rig implements AutoCloseable {
   }
 
   RocksEngine open() {
-    var opened =
-        new RocksEngine(
-            new StateFolder(folder),
-            options,
-            () -> Instant.ofEpochMilli(nowMillis),
-            () -> freeBytes,
-            shortcuts);
-    if (isNewestFormat) {
-      opened.useNewestFormat();
-    }
-    return opened;
+    return new RocksEngine(
+        new StateFolder(folder),
+        options,
+        () -> Instant.ofEpochMilli(nowMillis),
+        () -> freeBytes,
+        shortcuts);
   }
 
-  void useNewestFormat() {
-    isNewestFormat = true;
-    engine.useNewestFormat();
+  /**
+   * Stores the small and large rows that were only {@linkplain #prepare prepared} as an {@link
+   * EarlierState}, and opens that. The engine must never have applied a batch.
+   */
+  TxId flushAsEarlierRelease() {
+    Map<Bytes, @Nullable Versioned> changed = new HashMap<>();
+    try (View before = model.viewAt(engine.position());
+        View now = model.view()) {
+      for (View view : List.of(before, now)) {
+        for (Space space : SPACES.subList(0, 3)) {
+          try (Cursor rows = view.scan(space.start(), space.end())) {
+            while (rows.next()) {
+              if (!Objects.equals(before.get(rows.key()), now.get(rows.key()))) {
+                changed.put(Bytes.wrap(rows.key()), now.get(rows.key()));
+              }
+            }
+          }
+        }
+      }
+    }
+    engine.close();
+    try (var earlier = new EarlierState(folder)) {
+      earlier.flush(model.position(), changed);
+    }
+    engine = open();
+    return engine.position();
   }
 
   public void restart() {

@@ -10,7 +10,6 @@ import io.tidemark.store.data.batch.BatchWriter;
 import io.tidemark.store.engine.Revision;
 import io.tidemark.store.engine.ScanRange;
 import io.tidemark.store.engine.View;
-import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.history.StateDigest;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,7 +22,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random writes, merges, reclaiming and restarts must leave the same answers as the model's. */
@@ -33,21 +31,12 @@ class RocksModelTest {
   private final List<TxId> versions = new ArrayList<>(List.of(TxId.ZERO));
 
   @ParameterizedTest
-  @CsvSource({
-    "1, true",
-    "2, true",
-    "3, true",
-    "4, true",
-    "1, false",
-    "2, false",
-    "3, false",
-    "4, false"
-  })
-  void everyKeptVersionReadsAsInTheModel(long seed, boolean isAsOnANode) {
+  @ValueSource(longs = {1, 2, 3, 4})
+  void everyKeptVersionReadsAsInTheModel(long seed) {
     Random random = new Random(seed);
     int keys = seed % 2 == 0 ? 12 : 1500;
     var options = Rig.SMALLEST.withHistory(Duration.ofMinutes(2), 1 << 30);
-    try (Rig rig = new Rig(folder, options, Shortcut.ALL, isAsOnANode)) {
+    try (Rig rig = new Rig(folder, options)) {
       for (int step = 0; step < 120; step++) {
         List<TxBatch> batches = new ArrayList<>();
         for (int i = 1 + random.nextInt(60); i > 0; i--) {

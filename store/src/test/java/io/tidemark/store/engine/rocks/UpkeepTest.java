@@ -17,7 +17,6 @@ import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
-import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.history.StateDigest;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -36,28 +35,22 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.Parameter;
-import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@ParameterizedClass
-@ValueSource(booleans = {true, false})
 class UpkeepTest {
   private static final Space DETAILS = Rig.SPACES.get(2);
   private static final Space PAYMENTS = Rig.SPACES.get(3);
   private static final int VALUE_BYTES = 100_000;
 
-  @Parameter boolean isAsOnANode;
   @TempDir Path temp;
   private final Random random = new Random(1);
   private Rig rig;
 
   @BeforeEach
   void open() {
-    rig =
-        new Rig(temp, Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30), Shortcut.ALL, isAsOnANode);
+    rig = new Rig(temp, Rig.SMALLEST.withHistory(Duration.ZERO, 1 << 30));
   }
 
   @AfterEach
@@ -84,11 +77,19 @@ class UpkeepTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"LARGE, false", "LARGE, true", "SMALL, false", "APPEND, false"})
-  void deletedValuesGiveTheirDiskBack(Family family, boolean mixedWithLiveOnes) {
-    Space space = new Space(family, "t");
+  @CsvSource({
+    "LARGE, false, false",
+    "LARGE, true, false",
+    "LARGE, false, true",
+    "LARGE, true, true",
+    "SMALL, false, false",
+    "APPEND, false, false"
+  })
+  void deletedValuesGiveTheirDiskBack(
+      Family family, boolean mixedWithLiveOnes, boolean isEarlierFormat) {
+    Space space = isEarlierFormat ? DETAILS : new Space(family, "t");
     IntPredicate lives = key -> mixedWithLiveOnes ? key % 3 == 0 : key < 100;
-    IntStream.range(0, 300).forEach(key -> put(space, key));
+    fill(space, 300, isEarlierFormat);
     rig.settle();
     IntStream.range(0, 300)
         .filter(lives.negate())
@@ -102,9 +103,10 @@ class UpkeepTest {
     assertReadsAsTheModel();
   }
 
-  @Test
-  void largeValuesAreNotMovedWhileFewHaveDied() throws IOException {
-    IntStream.range(0, 200).forEach(key -> put(DETAILS, key));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeValuesAreNotMovedWhileFewHaveDied(boolean isEarlierFormat) throws IOException {
+    fill(DETAILS, 200, isEarlierFormat);
     rig.settle();
     List<Path> before = files(".blob");
     IntStream.range(0, 20).forEach(key -> put(DETAILS, 10 * key));
@@ -142,15 +144,16 @@ class UpkeepTest {
   void deadValuesStayDuringARushUntilItEndsOrTheDiskRunsLow(
       boolean diskRunsLow, boolean isEarlierFormat) {
     if (isEarlierFormat) {
-      rig.close();
-      rig = Rig.inEarlierFormat(temp, rig.options);
+      fill(DETAILS, 300, true);
     }
     rig.freeBytes = 1L << 40;
     for (int i = 0; i < 130; i++) {
       rig.commit(writer -> writer.write(Rig.key(DETAILS, "busy"), new byte[1 << 20]));
     }
     rig.pass(Duration.ofSeconds(5));
-    IntStream.range(0, 300).forEach(key -> put(DETAILS, key));
+    if (!isEarlierFormat) {
+      fill(DETAILS, 300, false);
+    }
     rig.settle();
     IntStream.range(0, 300)
         .filter(key -> key % 3 > 0)
@@ -255,10 +258,11 @@ class UpkeepTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {".sst", ".blob"})
-  void aFlippedBitInAFileThatNobodyReadsIsFound(String ending) throws IOException {
+  @CsvSource({".sst, false", ".blob, false", ".blob, true"})
+  void aFlippedBitInAFileThatNobodyReadsIsFound(String ending, boolean isEarlierFormat)
+      throws IOException {
     rig.nowMillis = System.currentTimeMillis();
-    put(DETAILS, 1);
+    fill(DETAILS, 1, isEarlierFormat);
     put(PAYMENTS, 1);
     rig.restart();
     rig.pass(Duration.ofHours(2));
@@ -298,15 +302,33 @@ class UpkeepTest {
     assertThat(rig.engine.damage().orElseThrow()).hasMessageContaining(file.toString());
   }
 
+  /** Stores the first keys. An earlier release does so in flushes of about this one's size. */
+  private void fill(Space space, int keys, boolean isEarlierFormat) {
+    for (int key = 0; key < keys; key++) {
+      if (isEarlierFormat) {
+        byte[] name = Rig.key(space, "k" + key);
+        byte[] value = new byte[VALUE_BYTES];
+        random.nextBytes(value);
+        rig.prepare(writer -> writer.write(name, value));
+        if (key % 50 == 49 || key == keys - 1) {
+          rig.flushAsEarlierRelease();
+        }
+      } else {
+        put(space, key);
+      }
+    }
+  }
+
   private List<Path> named(String start) throws IOException {
     return files("").stream()
         .filter(file -> file.getFileName().toString().startsWith(start))
         .toList();
   }
 
-  @Test
-  void aMissingFileOfValuesIsFoundAtTheStart() throws IOException {
-    rig.put(Rig.SPACES.get(2), "k", "x".repeat(2000));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMissingFileOfValuesIsFoundAtTheStart(boolean isEarlierFormat) throws IOException {
+    fill(DETAILS, 1, isEarlierFormat);
     rig.restart();
     assertThat(rig.engine.damage()).isEmpty();
     rig.engine.close();

@@ -36,12 +36,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Large values are rewritten, and their files wane, move and go, among pins, held views, crashes
- * and copies of the state. Each run begins in the format of release 0.4.0. For more seeds, pass
+ * and copies of the state. Each run begins with a state of release 0.4.0. For more seeds, pass
  * {@code -Dtidemark.seeds=N}.
  */
 class ValueFilesModelTest {
   private static final Space DETAILS = Rig.SPACES.get(2);
   private static final int KEYS = 300;
+  private static final int EARLIER_STEPS = 12;
   private static final int STEPS = 160;
 
   @TempDir Path temp;
@@ -65,15 +66,16 @@ class ValueFilesModelTest {
     if (seed % 2 == 0) {
       shortcuts.remove(Shortcut.LARGE_VALUE_CACHE);
     }
-    try (Rig opened = new Rig(temp.resolve("state"), options, shortcuts, false)) {
+    try (Rig opened = new Rig(temp.resolve("state"), options, shortcuts)) {
       rig = opened;
       rig.freeBytes = 4L << 30;
-      for (int step = 0; step < STEPS; step++) {
-        if (step == 12) {
-          rig.useNewestFormat();
-        }
+      for (int step = 0; step < EARLIER_STEPS; step++) {
+        var _ = prepare(step);
+        rig.flushAsEarlierRelease();
+      }
+      for (int step = EARLIER_STEPS; step < STEPS; step++) {
         rig.engine.holdHistory(() -> pinned);
-        write(step);
+        rig.engine.apply(prepare(step));
         disturb(step);
         compare();
       }
@@ -82,14 +84,14 @@ class ValueFilesModelTest {
     }
   }
 
-  private void write(int step) {
+  private List<TxBatch> prepare(int step) {
     List<TxBatch> batches = new ArrayList<>();
     for (int i = 1 + random.nextInt(12); i > 0; i--) {
       batches.add(rig.prepare(writer -> writeSome(writer, step)));
       versions.add(rig.model.position());
     }
     log.addAll(batches);
-    rig.engine.apply(batches);
+    return batches;
   }
 
   private void writeSome(BatchWriter writer, int step) {
@@ -123,7 +125,6 @@ class ValueFilesModelTest {
     return value;
   }
 
-  /** The batch then carries the prior, as a patch. */
   private byte[] nearly(Versioned before) {
     byte[] value = Arrays.copyOf(before.value(), before.value().length + 1);
     value[value.length - 1] = (byte) random.nextInt();
@@ -238,7 +239,9 @@ class ValueFilesModelTest {
             });
     ValueList list = state.values().list();
     for (ValueFile file : list.files().values()) {
-      assertThat(file.liveFrameBytes()).as(file.name()).isEqualTo(live.getOrDefault(file.number(), 0L));
+      assertThat(file.liveFrameBytes())
+          .as(file.name())
+          .isEqualTo(live.getOrDefault(file.number(), 0L));
     }
     assertThat(list.deadBytes()).isLessThanOrEqualTo(Math.max(4 << 20, list.bytes() / 4));
     assertThat(Trees.list(rig.folder.resolve("db")))

@@ -16,7 +16,6 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.DataFiles;
-import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.values.ValueFile;
 import io.tidemark.store.engine.rocks.values.ValueFiles;
@@ -160,13 +159,12 @@ class ValueFilesTest {
   }
 
   @Test
-  void theFormatChangesOnlyWhenAllowedAndThenForGood() throws IOException {
-    rig = Rig.inEarlierFormat(temp, Rig.SMALLEST);
-    TxId first = writeAll();
+  void aStateOfAnEarlierReleaseGetsFilesOfValuesAtItsFirstFlush() throws IOException {
+    rig = new Rig(temp, Rig.SMALLEST);
+    IntStream.range(0, KEYS).forEach(this::put);
+    TxId first = rig.flushAsEarlierRelease();
     assertThat(files()).isEmpty();
-    assertThat(StateHeader.read(rig.engine.state().database().live()).isNewestFormat()).isFalse();
 
-    rig.engine.useNewestFormat();
     TxId second = writeMost();
     rig.restart();
     List<Path> before = files();

@@ -42,7 +42,6 @@ final class Trial {
 
   void load(Path folder, EngineOptions options, StoredIds ids) {
     try (RocksEngine engine = RocksEngine.open(folder, options)) {
-      engine.useNewestFormat();
       long start = System.nanoTime();
       Loader.load(engine, shared);
       ids.load(engine);

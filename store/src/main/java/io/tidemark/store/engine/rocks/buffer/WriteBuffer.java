@@ -26,9 +26,6 @@ public final class WriteBuffer {
   /** Bounds the log's replay after a crash, and the span of an undo run. */
   private static final long LONGEST_MILLIS = 10_000;
 
-  /** What passes through RocksDB's own buffers is in memory three times, so it counts for more. */
-  private static final int BATCHED_WEIGHT = 4;
-
   private final RowMemory memory;
   private final RefCount references;
   private final long limitBytes;
@@ -43,7 +40,6 @@ public final class WriteBuffer {
   private volatile boolean spilled;
   private long tableBytes;
   private long flushedBytes;
-  private long batchedBytes;
   private int layers;
   private boolean written;
   private volatile boolean flushed;
@@ -137,11 +133,7 @@ public final class WriteBuffer {
     layers += tables.isEmpty() ? 0 : 1;
     for (TableWrites table : tables) {
       tableBytes += TABLE_BYTES;
-      if (table.column().isIngested()) {
-        flushedBytes += table.grownBytes();
-      } else {
-        batchedBytes += table.grownBytes();
-      }
+      flushedBytes += table.grownBytes();
     }
     if (!written) {
       written = true;
@@ -167,8 +159,8 @@ public final class WriteBuffer {
   }
 
   /** About the sum of {@link BufferedRow#sizeBytes} over the rows that go into table files. */
-  public long flushedBytes(boolean isNewestFormat) {
-    return flushedBytes + (isNewestFormat ? batchedBytes : 0);
+  public long flushedBytes() {
+    return flushedBytes;
   }
 
   public long nanosSinceFirstWrite() {
@@ -176,9 +168,8 @@ public final class WriteBuffer {
   }
 
   /** How near it is to the nearest of its limits, which is one. */
-  public double fullness(long nowMillis, boolean isNewestFormat) {
-    long weighted = isNewestFormat ? 0 : BATCHED_WEIGHT * batchedBytes;
-    double space = (double) Math.max(bytes() + tableBytes, weighted) / limitBytes;
+  public double fullness(long nowMillis) {
+    double space = (double) (bytes() + tableBytes) / limitBytes;
     double time = (double) Math.abs(nowMillis - firstMillis) / LONGEST_MILLIS;
     return written ? Math.max(Math.max(space, time), (double) layers / MOST_LAYERS) : 0;
   }

@@ -55,9 +55,7 @@ public enum Column {
     return List.of(values());
   }
 
-  /**
-   * Whether a flush writes its file itself in every format. In the newest, so it does for LARGE.
-   */
+  /** Whether all of its new tables are ingested, and none comes from RocksDB's own flush. */
   public boolean isIngested() {
     return this == SMALL || this == APPEND || isWrittenOnce();
   }

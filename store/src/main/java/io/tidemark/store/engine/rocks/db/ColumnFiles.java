@@ -1,7 +1,7 @@
 package io.tidemark.store.engine.rocks.db;
 
-import io.tidemark.store.engine.EngineException;
 import com.google.common.collect.Iterables;
+import io.tidemark.store.engine.EngineException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;

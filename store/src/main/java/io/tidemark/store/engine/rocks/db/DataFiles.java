@@ -42,7 +42,6 @@ public final class DataFiles {
   private static final Pattern BLOB_FILE =
       Pattern.compile("blob_file_number: (\\d+) .*?checksum_value: (\\p{XDigit}*)");
 
-
   private static final int READ_BYTES = 1 << 20;
 
   private static final int WRITE_TRIES = 3;

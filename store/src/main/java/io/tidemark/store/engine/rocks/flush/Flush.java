@@ -1,6 +1,5 @@
 package io.tidemark.store.engine.rocks.flush;
 
-import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.rocks.buffer.BufferedRow;
 import io.tidemark.store.engine.rocks.buffer.SortedRows;
@@ -40,8 +39,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes one buffer durable. Its rows are sorted into {@link StagedFiles} and files of values. The
  * lists of those and of the undo runs, and the position, go to RocksDB as one write, whose own
- * flush commits the whole. Before the newest format, that write has the large values too. A step
- * that fails may be run again.
+ * flush commits the whole. A step that fails may be run again.
  *
  * <p>A helper writes the files of the write-once columns, which are about a third of the work.
  */
@@ -83,10 +81,7 @@ final class Flush {
     this.head = head;
     // In half the time that it took to fill, so that it ends well before the next one is full.
     this.pace =
-        new Pace(
-            buffer.flushedBytes(head.isNewestFormat()),
-            buffer.nanosSinceFirstWrite() / 2,
-            System.nanoTime());
+        new Pace(buffer.flushedBytes(), buffer.nanosSinceFirstWrite() / 2, System.nanoTime());
   }
 
   WriteBuffer buffer() {
@@ -157,7 +152,7 @@ final class Flush {
     }
   }
 
-  /** Sorts each column once, for its file or for the write, and for the undo run. */
+  /** Sorts each column once, for its file and for the undo run. */
   private void stage(
       AtomicWrites writes, UndoMerge undo, NewValues values, ExecutorService helper) {
     record.stage(head.position().seqno(), writes);
@@ -174,7 +169,6 @@ final class Flush {
                           column,
                           segment.prefix(),
                           newFile,
-                          writes,
                           values,
                           column == Column.LARGE
                               ? row -> observeLarge(row, values, undo, caches)
@@ -248,53 +242,31 @@ final class Flush {
       Column column,
       byte[] segmentPrefix,
       Function<Column, Path> newFile,
-      AtomicWrites writes,
       NewValues values,
       Consumer<BufferedRow> observer) {
     SortedRows rows = sealed.layers().sorted(buffer, column);
     if (rows == null) {
       return;
     }
-    if (column.isIngested() || head.isNewestFormat()) {
-      var writer = new ColumnWriter(database, column, () -> newFile.apply(column), pace);
-      switch (column) {
-        case RECORD -> writer.prefixEachKey(segmentPrefix);
-        case DATED -> lastDatedKey().ifPresent(writer::cutAfter);
-        case SMALL, APPEND -> writer.leaveOut(this::isFleeting);
-        case LARGE -> {
-          writer.leaveOut(this::isFleeting);
-          writer.storeBy(values::store);
-        }
-        default -> {}
+    var writer = new ColumnWriter(database, column, () -> newFile.apply(column), pace);
+    switch (column) {
+      case RECORD -> writer.prefixEachKey(segmentPrefix);
+      case DATED -> lastDatedKey().ifPresent(writer::cutAfter);
+      case SMALL, APPEND -> writer.leaveOut(this::isFleeting);
+      case LARGE -> {
+        writer.leaveOut(this::isFleeting);
+        writer.storeBy(values::store);
       }
-      writer.write(rows, observer);
-    } else {
-      gather(column, rows, writes, observer);
+      default -> {}
     }
+    writer.write(rows, observer);
   }
 
   /**
    * Nearly all of a flush's dated IDs lie beyond this key. In a file of their own they overlap no
-   * other, so no compaction ever rewrites them. Empty while release 0.2.0 may still read the
-   * folder.
+   * other, so no compaction ever rewrites them.
    */
   private Optional<byte[]> lastDatedKey() {
-    return new ColumnFiles(database, Column.DATED).lastKey().filter(_ -> head.hasRecordFiles());
-  }
-
-  private static void gather(
-      Column column, SortedRows rows, AtomicWrites writes, Consumer<BufferedRow> observer) {
-    ByteWriter value = new ByteWriter(4096);
-    rows.forEach(
-        row -> {
-          observer.accept(row);
-          if (row.isDelete()) {
-            writes.delete(column, row.copyKey());
-          } else {
-            value.truncate(0);
-            row.appendStored(value);
-            writes.put(column, row.copyKey(), value);
-          }
-        });
+    return new ColumnFiles(database, Column.DATED).lastKey();
   }
 }

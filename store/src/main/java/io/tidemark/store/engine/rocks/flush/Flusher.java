@@ -140,7 +140,7 @@ public final class Flusher implements AutoCloseable {
    */
   public void advance() {
     double ofRecord = (double) (record.cutWeight() - cutWeightAtSeal) / MOST_CUT_WEIGHT;
-    double ofBuffer = open.fullness(clock.millis(), written.get().isNewestFormat());
+    double ofBuffer = open.fullness(clock.millis());
     double fullness = open.isEmpty() ? 0 : Math.max(ofBuffer, ofRecord);
     if (open.isClosed() && open.isEmpty()) {
       open.references().release();

@@ -151,7 +151,8 @@ public final class NewValues implements AutoCloseable {
     if (dead != null) {
       ValueFile file = changed.getOrDefault(dead.file(), before.files().get(dead.file()));
       Objects.requireNonNull(file, "a row points into a listed file");
-      changed.put(dead.file(), file.with(dead.frameBytes(), row.keyLength(), isInHistory ? lastSeqno : 0));
+      changed.put(
+          dead.file(), file.with(dead.frameBytes(), row.keyLength(), isInHistory ? lastSeqno : 0));
       historyBytes += isInHistory ? dead.valueBytes() : 0;
     }
   }

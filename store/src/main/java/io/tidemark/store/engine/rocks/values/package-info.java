@@ -15,8 +15,8 @@
  * <p>Only the flushing thread changes the list of files, and always in one atomic write with the
  * rows. A file is durable and has been read back before it is listed.
  *
- * <p>Until the state has its newest format, RocksDB keeps these values in files of its own. Those
- * stay there until they are replaced.
+ * <p>Before release 0.5.0, and in its embedded store, RocksDB kept these values in files of its
+ * own. They stay there until they are replaced.
  */
 @NullMarked
 package io.tidemark.store.engine.rocks.values;
