@@ -123,6 +123,10 @@ public final class Checkpoints {
       List<ColumnFamilyHandle> columns = new ArrayList<>();
       DBOptions options = tuning.database(false);
       try (RocksDB rocks = RocksDB.openReadOnly(options, folder.toString(), wanted, columns)) {
+        if (rocks.getLatestSequenceNumber()
+            < ReachFile.ifSound(folder).map(ReachFile::sequence).orElse(0L)) {
+          throw GuardedOpening.endsTooEarly(folder);
+        }
         StateHeader head = StateHeader.decode(rocks.get(MetaKey.HEAD.key()));
         Map<String, OptionalInt> files = DataFiles.recorded(rocks, columns);
         files.putAll(FileList.read(metaOf(rocks, folder)).checksums());

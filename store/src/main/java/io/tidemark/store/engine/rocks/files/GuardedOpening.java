@@ -82,7 +82,11 @@ public final class GuardedOpening {
     } catch (IOException e) {
       throw EngineFailures.ofReading(e, folder);
     }
-    throw new EngineException(
+    throw endsTooEarly(folder);
+  }
+
+  static EngineException endsTooEarly(Path folder) {
+    return new EngineException(
         EngineException.Kind.DAMAGED, "the list of files in " + folder + " ends too early", null);
   }
 
