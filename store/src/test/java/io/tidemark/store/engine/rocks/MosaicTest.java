@@ -731,6 +731,11 @@ class MosaicTest {
     for (Bytes id : List.of(RequestId.uuid7(nearly, 0, seqno), Bytes.utf8("r" + seqno))) {
       writer.insert(RequestKeys.of("bank", RequestId.pack(id)), noise(200));
     }
+    if (seqno == 1) {
+      // A flush puts the IDs beyond the last one into a table that overlaps no other.
+      Bytes last = RequestId.uuid7(1_000_000, 0, 0);
+      writer.insert(RequestKeys.of("bank", RequestId.pack(last)), noise(200));
+    }
     Bytes key = Bytes.ofLong(nearly);
     writer.insert(RememberedKeys.of(0, Table.of("holds", Table.Layout.SMALL), key), new byte[0]);
     Bytes owner = Bytes.utf8("owner" + random.nextInt(5));
