@@ -164,6 +164,7 @@ final class OpenState implements AutoCloseable {
             flusher,
             upkeep,
             freeBytes,
+            this::reserveBytes,
             () -> Math.min(keptHistoryBytes(), historyBytes / 4));
     giveUpDamagedHistory();
     seeOldestHorizon();
@@ -441,8 +442,12 @@ final class OpenState implements AutoCloseable {
     return new StateHeader(position(), oldest());
   }
 
+  private long reserveBytes() {
+    return RESERVE_BYTES + values.neededBytes();
+  }
+
   private void requireReserve() {
-    long reserve = RESERVE_BYTES + values.neededBytes();
+    long reserve = reserveBytes();
     if (freeBytes.getAsLong() < reserve + flusher.unflushedBytes()) {
       flusher.flush();
       if (freeBytes.getAsLong() < reserve) {

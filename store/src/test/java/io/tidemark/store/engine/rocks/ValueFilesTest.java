@@ -118,6 +118,30 @@ class ValueFilesTest {
   }
 
   @Test
+  void aDiskThatHasStoppedWritesGetsBackEvenAFewDeadValues() {
+    open(Duration.ZERO, 1 << 30);
+    writeAll();
+    write(key -> key < 2);
+    rig.freeBytes = rig.engine.neededBytes();
+
+    rig.settle();
+    rig.settle();
+
+    assertThat(values().list().deadBytes()).isZero();
+    assertReadsAsTheModel(rig.engine.position());
+  }
+
+  @Test
+  void aSmallStateKeepsLittleRoomForAMove() {
+    rig = new Rig(temp, Rig.SMALLEST.withMemoryBytes(1 << 30));
+    write(key -> key == 0);
+    rig.engine.apply(IntStream.range(0, 6 * KEYS).mapToObj(this::put).toList());
+    rig.engine.flush();
+
+    assertThat(values().neededBytes()).isLessThan(17 << 20);
+  }
+
+  @Test
   void deletedRowsGiveBackTheSpaceOfTheirKeysEvenBesideLiveValues() throws IOException {
     open(Duration.ZERO, 1 << 30);
     write(key -> key == 0);

@@ -40,6 +40,7 @@ public final class ValueCollector implements AutoCloseable {
   private final Flusher flusher;
   private final Rush rush;
   private final LongSupplier freeBytes;
+  private final LongSupplier reserveBytes;
   private final LongSupplier sparedBytes;
   private Future<?> round = CompletableFuture.completedFuture(true);
   private volatile boolean closed;
@@ -47,6 +48,7 @@ public final class ValueCollector implements AutoCloseable {
   /**
    * Starts idle.
    *
+   * @param reserveBytes writes stop while less is free
    * @param sparedBytes so many dead bytes count as history while the disk has room. Few values then
    *     outlive their file's waning, even in a table that is small beside its history
    */
@@ -55,7 +57,9 @@ public final class ValueCollector implements AutoCloseable {
       Flusher flusher,
       Upkeep upkeep,
       LongSupplier freeBytes,
+      LongSupplier reserveBytes,
       LongSupplier sparedBytes) {
+    this.reserveBytes = reserveBytes;
     this.files = files;
     this.flusher = flusher;
     this.rush = upkeep.rush();
@@ -108,6 +112,9 @@ public final class ValueCollector implements AutoCloseable {
   private boolean step(long mostDeletedBytes) {
     letSmallFilesWane();
     letDeadestFilesWane();
+    if (freeBytes.getAsLong() < reserveBytes.getAsLong()) {
+      letEnoughWaneToResume();
+    }
     try {
       return move();
     } finally {
@@ -146,6 +153,18 @@ public final class ValueCollector implements AutoCloseable {
           files.letWane(file);
           dead -= file.deadBytes();
         }
+      }
+    }
+  }
+
+  /** Once writes have stopped no more values die, so no share is too small to be worth a move. */
+  private void letEnoughWaneToResume() {
+    List<ValueFile> open = notWaning();
+    long coming = files.list().deadBytes() - open.stream().mapToLong(ValueFile::deadBytes).sum();
+    for (ValueFile file : open.stream().sorted(ValueFile.DEADEST_FIRST).toList()) {
+      if (coming < CRAMPED_BYTES && file.deadBytes() > 0) {
+        files.letWane(file);
+        coming += file.deadBytes();
       }
     }
   }

@@ -166,7 +166,7 @@ public final class ValueFiles implements AutoCloseable {
   }
 
   ValueWriter newWriter() {
-    return new ValueWriter(database, lastNumber::incrementAndGet);
+    return new ValueWriter(database, lastNumber::incrementAndGet, list.bytes());
   }
 
   byte[] readFrame(byte[] key, ValuePlace place) {

@@ -21,8 +21,12 @@ final class ValueWriter implements AutoCloseable {
   /** A file wanes and moves as a whole, so smaller ones would follow the deaths more closely. */
   static final int FULL_BYTES = 64 << 20;
 
+  /** The disk keeps room for the move of one file, so a small state has smaller ones. */
+  private static final int LEAST_FULL_BYTES = 16 << 20;
+
   private final Database database;
   private final LongSupplier numbers;
+  private final int fullBytes;
   private final List<Path> begun = new ArrayList<>();
   private final List<ValueFile> finished = new ArrayList<>();
   private final ByteWriter keys = new ByteWriter(4096);
@@ -30,7 +34,9 @@ final class ValueWriter implements AutoCloseable {
   private @Nullable NewFile open;
   private long number;
 
-  ValueWriter(Database database, LongSupplier numbers) {
+  /** Writes beside other files that have so many bytes together. */
+  ValueWriter(Database database, LongSupplier numbers, long otherBytes) {
+    this.fullBytes = Math.clamp(otherBytes / 64, LEAST_FULL_BYTES, FULL_BYTES);
     this.database = database;
     this.numbers = numbers;
   }
@@ -42,7 +48,7 @@ final class ValueWriter implements AutoCloseable {
       ValuePlace place = like.movedTo(number, (int) file.size());
       write(file, frame, place.frameBytes());
       keys.putSized(key, 0, key.length);
-      if (file.size() + keys.size() >= FULL_BYTES) {
+      if (file.size() + keys.size() >= fullBytes) {
         end(file);
       }
       return place;
