@@ -34,3 +34,5 @@ Writes stop 16 to 64 MiB earlier. A state with under 4 GiB of large values has u
 
 The larger reserve alone passed its test, and the tester's node still hung. Its disk of 720 MiB had 103 beyond its rows and log, and the reserve was now 96.
 So writes stopped when only 15 MiB had died, which is under the 4% at which a nearly full disk began to reclaim. That led to the other two changes.
+
+The reserve also broke `FullDiskIT.aLaggingNodeWithNoRoomForASecondStateGivesUpItsOwn`. A copy had to leave that room free, and the node did not count that deleting its own state ends the need for it. It now does.

@@ -277,7 +277,9 @@ final class Repair implements Transfers.Installer {
 
   @Override
   public long spareBytes() {
-    return roomWish.holds(need()) ? 0 : leftoverBytes() + stateBytes();
+    return roomWish.holds(need())
+        ? 0
+        : leftoverBytes() + stateBytes() + storage.engine().moveBytes();
   }
 
   @Override

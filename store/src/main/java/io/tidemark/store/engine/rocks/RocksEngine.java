@@ -190,9 +190,12 @@ public final class RocksEngine implements Engine {
    * values, so a disk without room for those would stay full.
    */
   public long neededBytes() {
-    return state.flusher().unflushedBytes()
-        + state.values().neededBytes()
-        + OpenState.RESERVE_BYTES / 2;
+    return state.flusher().unflushedBytes() + moveBytes() + OpenState.RESERVE_BYTES / 2;
+  }
+
+  /** The part of that which is for a move, and which an empty state would not need. */
+  public long moveBytes() {
+    return state.values().neededBytes();
   }
 
   /** Throws whatever has made RocksDB stop taking writes. Only opening it again resumes them. */
