@@ -5,7 +5,7 @@ import io.tidemark.api.Check;
 import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
-import io.tidemark.store.engine.rocks.db.RefCount;
+import io.tidemark.store.os.RefCount;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,4 +1,4 @@
-package io.tidemark.store.engine.rocks.db;
+package io.tidemark.store.os;
 
 import java.util.concurrent.atomic.AtomicInteger;
 
