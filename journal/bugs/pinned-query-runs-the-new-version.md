@@ -8,6 +8,8 @@ Kind: final refusal of a sound read. State: fixed.
 
 **The cause.** A member's query is first tried at the watermark, [to see whether it still has the right](query-reads-old-or-pending-grants.md). Every error of that try was passed on.
 
-**The fix.** `QueryRights` passes on only `FORBIDDEN`, and errors that can be retried. Just ignoring the others would have let a bank whose grant was withdrawn read again once the query was dropped. So if the new code cannot judge, the old code is tried on the newest rows.
+**The fix.** `QueryRights` first asks whether the newest version has the query and takes its arguments. If not, the old code is tried on the newest rows. Either way its errors count.
 
-**The test.** `ReadsTest.anEarlierVersionsQueryIsAnsweredWhateverADeploymentHasMadeOfIt` and `aDroppedQueryStillGoesByTheRightsThatItsCallerHasNow`.
+**A failed try.** The first fix passed on only `FORBIDDEN`. Another tester showed within ten minutes that a query which refuses strangers with `NOT_FOUND`, or by throwing, then answered a bank whose right had been withdrawn. So a query that fails at the present for another reason still fails in the past: the node cannot tell that from a refusal.
+
+**The test.** `ReadsTest.anEarlierVersionsQueryIsAnsweredWhateverADeploymentHasMadeOfIt` and `anEarlierVersionsQueryGoesByTheRightsThatItsCallerHasNow`.

@@ -16,26 +16,25 @@ import io.tidemark.store.txn.execute.Preparer;
 public final class QueryRights {
   private QueryRights() {}
 
-  /** Only {@code FORBIDDEN} refuses it for good. Other errors say nothing about rights. */
+  /** A query may refuse a stranger with any error, so at an earlier version nearly all count. */
   public static void requireAtWatermark(
       Preparer preparer, ReadRights access, Snapshot data, Principal caller, Operation.Call call) {
     long ahead = data.version().seqno() - access.watermark().seqno();
-    if (ahead != 0 && !isAnswered(preparer, access, caller, call, ahead < 0) && ahead < 0) {
-      // A deployment may have changed the query or dropped it. Its old code can still judge.
-      var _ = isAnswered(preparer.withCodeOf(data), access, caller, call, true);
+    if (ahead == 0) {
+      return;
     }
-  }
-
-  private static boolean isAnswered(
-      Preparer preparer, ReadRights access, Principal caller, Operation.Call call, boolean isPast) {
+    // If a deployment has dropped the query or changed its arguments, only its old code can judge.
+    Preparer judge =
+        ahead < 0 && !preparer.takes(access.committed(), caller, call)
+            ? preparer.withCodeOf(data)
+            : preparer;
     try {
-      var _ = preparer.query(access.committed(), access, caller, call);
-      return true;
+      var _ = judge.query(access.committed(), access, caller, call);
     } catch (TidemarkException e) {
-      if (e.code() == ErrorCode.FORBIDDEN || (isPast && e.code().retryable())) {
+      // Rows that have been retired since, or that are not there yet, say nothing about rights.
+      if (ahead < 0 ? e.code() != ErrorCode.TOO_OLD : e.code() == ErrorCode.FORBIDDEN) {
         throw e;
       }
-      return false;
     }
   }
 }

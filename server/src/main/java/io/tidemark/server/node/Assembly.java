@@ -128,7 +128,7 @@ final class Assembly implements AutoCloseable {
     history.holdUntil(() -> clock.hasRunSteadilyFor(config.budget().historyRetention()));
     try {
       var dataFolder = new FileDisk(storage.folder().path());
-      keptPins = new KeptPins(dataFolder, history);
+      keptPins = own(new KeptPins(dataFolder, history));
       var store = new Store(storage.engine(), WindowLimits.defaults().withRoomForCounters());
       this.store = store;
       var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

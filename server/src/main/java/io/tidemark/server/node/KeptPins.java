@@ -8,16 +8,23 @@ import io.tidemark.log.meta.Stored;
 import io.tidemark.store.history.History;
 import io.tidemark.store.history.OwnedPin;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The pins on disk, or a start would reclaim an audit's version before it is pinned again. */
-final class KeptPins {
+final class KeptPins implements AutoCloseable {
   private static final FileEnvelope FORMAT = new FileEnvelope("TMPN", 1, "list of pins");
   private static final Logger LOG = LoggerFactory.getLogger(KeptPins.class);
 
   private final MetaFile<Set<OwnedPin>> file;
   private final History history;
+
+  /** A new pin waits here, so that a stalled disk takes no thread from readers. */
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("pins").factory());
 
   /** Resumes the pins of an earlier start. Do this before the engine reclaims anything. */
   KeptPins(Disk disk, History history) {
@@ -29,7 +36,12 @@ final class KeptPins {
       LOG.warn("{} is damaged. All history is kept until audits have had time to pin again", file);
       history.holdForForgottenPins();
     }
-    history.savePinsWith(this::save);
+    history.savePinsWith(() -> CompletableFuture.runAsync(this::save, thread));
+  }
+
+  @Override
+  public void close() {
+    thread.close();
   }
 
   /**

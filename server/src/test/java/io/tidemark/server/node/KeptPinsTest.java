@@ -10,6 +10,7 @@ import io.tidemark.store.history.Pin;
 import io.tidemark.store.history.PinLimits;
 import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class KeptPinsTest {
@@ -39,8 +40,14 @@ class KeptPinsTest {
 
   @Test
   void aPinOutlastsAPowerCutRightAfterItWasGranted() {
-    var _ = restart();
+    KeptPins pins = restart();
     Pin pin = history.pin("north", TxId.ZERO, Duration.ofMinutes(1));
+    CompletableFuture<?> saved;
+    synchronized (pins) { // As while an earlier save waits for the disk.
+      saved = history.savePins();
+      assertThat(saved).isNotDone();
+    }
+    saved.join();
 
     var _ = restart();
 

@@ -12,8 +12,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +31,8 @@ public final class History {
 
   private final Engine engine;
   private final Pins pins;
-  private volatile Runnable saver = () -> {};
+  private volatile Supplier<CompletableFuture<?>> saver =
+      () -> CompletableFuture.completedFuture(true);
 
   public History(Engine engine) {
     this(engine, PinLimits.DEFAULT, System::nanoTime);
@@ -97,15 +100,15 @@ public final class History {
 
   /** Pins a version. A zero lease asks for the default, and a long one is refused. */
   public Pin pin(String owner, TxId version, Duration lease) {
-    Pin pin = ifKept(owner, pins.add(owner, version, lease));
-    if (!owner.startsWith(WORK_FOR)) {
-      saver.run();
-    }
-    return pin;
+    return ifKept(owner, pins.add(owner, version, lease));
   }
 
-  /** Has this store the {@link #lastingPins} before a new one is granted. */
-  public void savePinsWith(Runnable next) {
+  /** Completes once the {@link #lastingPins} would outlast a restart. It does not wait. */
+  public CompletableFuture<?> savePins() {
+    return saver.get();
+  }
+
+  public void savePinsWith(Supplier<CompletableFuture<?>> next) {
     saver = next;
   }
 

@@ -98,11 +98,18 @@ final class Audits {
     }
     CompletableFuture<TxId> at = versions.committed(request.hasAt() ? request.getAt() : null);
     return Tasks.run(
-        at,
-        caller.account().readers(),
-        () ->
-            describe(
-                id == 0 ? history.pin(owner, at.join(), lease) : history.renew(owner, id, lease)));
+            at,
+            caller.account().readers(),
+            () ->
+                describe(
+                    id == 0
+                        ? history.pin(owner, at.join(), lease)
+                        : history.renew(owner, id, lease)))
+        .thenCompose(
+            reply ->
+                id == 0
+                    ? history.savePins().thenApply(_ -> reply)
+                    : CompletableFuture.completedFuture(reply));
   }
 
   CompletableFuture<DigestReply> digest(ReplyChannel origin, DigestRequest request) {

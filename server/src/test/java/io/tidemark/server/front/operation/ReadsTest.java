@@ -39,6 +39,8 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A member's query across an activation goes by the committed version of the application. */
 class ReadsTest {
@@ -217,30 +219,33 @@ class ReadsTest {
 
   @Test
   void anEarlierVersionsQueryIsAnsweredWhateverADeploymentHasMadeOfIt() {
-    Procedure<?> throwing = Procedure.query("ask", None.class, (_, _) -> List.of().getFirst());
     Procedure<?> renamed = Procedure.query("ask", Cents.class, (_, _) -> "new");
-    for (Catalog after : List.of(catalog(OWN), catalog(OWN, throwing), catalog(OWN, renamed))) {
+    for (Catalog after : List.of(catalog(OWN), catalog(OWN, renamed))) {
       var changed = new Upgrade(catalog(OWN, ASK), after);
 
       assertThat(ask(NORTH, "ask", changed, BEFORE, ACTIVATION)).contains("told");
     }
   }
 
-  @Test
-  void aDroppedQueryStillGoesByTheRightsThatItsCallerHasNow() {
+  @ParameterizedTest
+  @EnumSource(names = {"FORBIDDEN", "NOT_FOUND", "BAD_REQUEST", "PROCEDURE_FAILED"})
+  void anEarlierVersionsQueryGoesByTheRightsThatItsCallerHasNow(ErrorCode refusal) {
     Procedure<?> untilBusy =
         Procedure.query(
             "ask",
             None.class,
             (tx, _) -> {
               if (tx.get(OWN, BUSY) != null) {
-                throw TidemarkException.forbidden("the grant was withdrawn");
+                throw new TidemarkException(refusal, "the grant was withdrawn");
               }
               return "told";
             });
     var dropped = new Upgrade(catalog(OWN, untilBusy), catalog(OWN));
+    var narrowed = new Upgrade(catalog(OWN, ASK), catalog(OWN, untilBusy));
 
-    assertFails(ErrorCode.FORBIDDEN, () -> ask(NORTH, "ask", dropped, BEFORE, ACTIVATION));
+    for (Catalogs catalogs : List.of(catalog(OWN, untilBusy), dropped, narrowed)) {
+      assertFails(refusal, () -> ask(NORTH, "ask", catalogs, BEFORE, ACTIVATION));
+    }
   }
 
   @Test

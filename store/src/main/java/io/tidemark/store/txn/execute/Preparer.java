@@ -287,16 +287,38 @@ public final class Preparer {
       RetiredRecords archive,
       @Nullable KeyCheck keyCheck) {
     Request request = Request.of(caller, call);
-    var attempt = new Attempt<>(this, request, request, wallMillis());
-    TransactionContext context =
-        new TransactionContext(
-            catalogs, options, attempt, snapshot, newReadTimer(), PredictedWrites.NONE);
+    TransactionContext context = contextOfQuery(request, snapshot);
     context.findRightsIn(rights);
     context.time().findReachIn(reach);
     context.findRetiredRowsIn(archive);
     context.checkKeysWith(keyCheck);
+    return query(request, context, snapshot);
+  }
+
+  /** Whether a version has a query that takes these arguments. Its body is not run. */
+  public boolean takes(Snapshot snapshot, Principal caller, Operation.Call call) {
+    TransactionContext context = contextOfQuery(Request.of(caller, call), snapshot);
+    context.skipsBody = true;
     try {
-      Result result = perform(call, context, snapshot, RunningCall.Kind.QUERY);
+      var _ = query(Request.of(caller, call), context, snapshot);
+      return true;
+    } catch (TidemarkException e) {
+      if (e.code().retryable()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private TransactionContext contextOfQuery(Request request, Snapshot snapshot) {
+    var attempt = new Attempt<>(this, request, request, wallMillis());
+    return new TransactionContext(
+        catalogs, options, attempt, snapshot, newReadTimer(), PredictedWrites.NONE);
+  }
+
+  private Result query(Request request, TransactionContext context, Snapshot snapshot) {
+    try {
+      Result result = perform(request.operation(), context, snapshot, RunningCall.Kind.QUERY);
       context.time().requireInTime(context.finish());
       return result;
     } catch (Decline decline) {
@@ -555,9 +577,8 @@ public final class Preparer {
           "procedure " + procedure.name() + " is not a query; call it");
     }
     context.begin(procedure, json, kind);
-    return procedure
-        .body()
-        .run(context, Json.readArguments(context.scanned().arguments(call), procedure.arguments()));
+    A arguments = Json.readArguments(context.scanned().arguments(call), procedure.arguments());
+    return context.skipsBody ? null : procedure.body().run(context, arguments);
   }
 
   private static Result resultOf(@Nullable Object returned, int limit) {
