@@ -139,14 +139,15 @@ public record Archive(
 
   /** Any ID shows when the incarnation was restored, as its later terms differ only by a few. */
   long lastTerm() throws IOException {
-    long vouched = LogReach.of(this).vouched().term();
+    LogReach.Proof proof = LogReach.provedIn(this);
+    long proved = proof.lastCommit().term();
     try {
-      return Math.max(vouched, lastReadableChunk().map(chunk -> chunk.end().term()).orElse(0L));
+      return Math.max(proved, lastReadableChunk().map(chunk -> chunk.end().term()).orElse(0L));
     } catch (DamagedObjectException e) {
-      if (vouched == 0) {
+      if (proof.vouched().term() == 0) {
         throw e;
       }
-      return vouched;
+      return proved;
     }
   }
 
@@ -385,27 +386,6 @@ public record Archive(
       throw unreadable.getFirst();
     }
     return Optional.empty();
-  }
-
-  /**
-   * The last commit that the archive proves, by its newest head, its last whole chunk, or the
-   * announcement of a last chunk that cannot be read.
-   *
-   * @param checked the caller has compared the chunks through here with its log, so it knows what
-   *     one that ends here holds, even if that cannot be read now
-   */
-  Optional<LogPosition> end(TxId checked) throws IOException {
-    Optional<LogPosition> head = ChunkHead.newest(this, _ -> true).map(ChunkHead::end);
-    try {
-      return Stream.concat(head.stream(), lastChunk().map(LogChunk::position).stream())
-          .max(Comparator.comparingLong(LogPosition::seqno));
-    } catch (DamagedObjectException e) {
-      Span last = lastSpan().orElseThrow(() -> e);
-      return last.last() == checked.seqno()
-              || last.last() <= head.map(LogPosition::seqno).orElse(0L)
-          ? head
-          : Optional.of(ChunkOutline.of(this, last).orElseThrow(() -> e).end());
-    }
   }
 
   /** The claim that an archived position is Committed in its history. */

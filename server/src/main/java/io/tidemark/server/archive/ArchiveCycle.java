@@ -48,6 +48,7 @@ public final class ArchiveCycle {
   private final Disk notes;
   private final LogReader log;
   private final Executor helpers;
+  private final Supplier<RoundSize> rounds;
   private final Set<String> savedRevocations = new HashSet<>();
   private OptionalLong firstLookNanos = OptionalLong.empty();
   private volatile long revocationsSeqno;
@@ -65,6 +66,18 @@ public final class ArchiveCycle {
       LogReader log,
       Archiver.Host host,
       Executor helpers) {
+    this(archive, settings, notes, log, host, helpers, RoundSize::withinHeap);
+  }
+
+  ArchiveCycle(
+      Archive archive,
+      ArchiveConfig settings,
+      Disk notes,
+      LogReader log,
+      Archiver.Host host,
+      Executor helpers,
+      Supplier<RoundSize> rounds) {
+    this.rounds = rounds;
     this.archive = archive;
     this.host = host;
     var access = new ArchiveAccess(archive, new NewArchive(notes));
@@ -82,7 +95,7 @@ public final class ArchiveCycle {
     TxId through = bookmark.read().orElse(Comparators.max(log.base(), start));
     var archiver =
         new Archiver(
-            part, log, host, start, through, settings.delay(), helpers, RoundSize.withinHeap());
+            part, log, host, start, through, settings.delay(), helpers, rounds.get());
     return new Writer(part, archiver, bookmark);
   }
 
@@ -149,7 +162,7 @@ public final class ArchiveCycle {
       firstLookNanos = OptionalLong.of(host.nowNanos());
     }
     try {
-      watch.look(self, checked);
+      watch.look(self, checked, host.replicaStatus().leader() == null);
       return true;
     } catch (AbsentArchiveException e) {
       if (archive.incarnation() > 0

@@ -86,7 +86,7 @@ public final class ArchiveRestore {
           none + id + "; it has nothing of cluster " + part.cluster() + " that this key opens");
     }
     if (id.seqno() > last.end().seqno()) {
-      LogReach reach = LogReach.of(part);
+      LogReach.Proof reach = LogReach.provedIn(part);
       if (id.seqno() <= reach.vouched().seqno()) {
         return reach.lostEnd("To do without them, restore to " + last.end());
       }
@@ -139,11 +139,18 @@ public final class ArchiveRestore {
   /** The same, of the incarnation that the operator has chosen. */
   public static ArchiveRestore to(Archive archive, long incarnation, long millis)
       throws IOException {
+    return to(archive, incarnation, millis, false);
+  }
+
+  /** The same for a rehearsal too, whose source may be written to at this moment. */
+  static ArchiveRestore to(Archive archive, long incarnation, long millis, boolean isRehearsal)
+      throws IOException {
     Succession succession = Succession.of(archive);
     Archive part = succession.lastPartOf(incarnation);
     var log = new ArchivedLog(part, _ -> {});
     // Read first, as the cluster may still be writing.
-    LogReach reach = LogReach.of(part);
+    LogReach.Proof proof = LogReach.provedIn(part);
+    LogReach.Proof reach = isRehearsal ? proof.besideAWriter() : proof;
     TxId latest =
         ChunkHead.recent(part).stream()
             .map(ChunkHead.Listed::end)
@@ -240,7 +247,8 @@ public final class ArchiveRestore {
 
   /** Where it will end, found without loading anything. The load has the last word. */
   public Restoration.Point preview() throws IOException {
-    return TimeCut.find(log, terms, lastSeqno, lastMillis);
+    long copied = lastMillis == Long.MAX_VALUE ? lastSeqno : newestCopySeqno();
+    return TimeCut.find(log, terms, copied, lastSeqno, lastMillis);
   }
 
   /**
@@ -248,26 +256,13 @@ public final class ArchiveRestore {
    * that is lost in a round leaves one.
    */
   Optional<Restoration.Point> beforeAHole() throws IOException {
-    long seqno = newestCopySeqno();
-    while (seqno < lastSeqno) {
-      long termEnd = terms.firstSeqnoAfter(terms.termAt(seqno + 1)).orElse(lastSeqno + 1) - 1;
-      long reach = terms.isRestoreAt(seqno + 1) ? seqno + 1 : seqno;
-      for (Archive part : log.holdersOf(terms, seqno + 1)) {
-        reach = Math.max(reach, Math.min(termEnd, part.reachAfter(seqno, termEnd)));
-      }
-      if (reach == seqno) {
-        // With no start there is no ID to advise, and the replay says so at once.
-        return seqno == 0 ? Optional.empty() : pointIfInTime(seqno);
-      }
-      seqno = reach;
-    }
-    return Optional.empty();
-  }
-
-  /** Empty if a restore to a time ends earlier. */
-  private Optional<Restoration.Point> pointIfInTime(long seqno) throws IOException {
-    return Optional.of(TimeCut.find(log, terms, seqno, lastMillis))
-        .filter(point -> point.id().seqno() == seqno);
+    long copied = newestCopySeqno();
+    long whole = LogReach.ofLog(log, terms).wholeAfter(copied, lastSeqno);
+    // With no start there is no ID to advise, and the replay says so at once.
+    return whole == lastSeqno || whole == 0
+        ? Optional.empty()
+        : Optional.of(TimeCut.find(log, terms, copied, whole, lastMillis))
+            .filter(point -> point.id().seqno() == whole); // A restore to a time may end earlier.
   }
 
   /** The date of the first chunk beyond a hole, or 0 if that cannot be told. */

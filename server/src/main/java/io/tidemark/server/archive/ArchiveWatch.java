@@ -108,8 +108,9 @@ final class ArchiveWatch {
    * Asks the archive, and waits for it.
    *
    * @param checked how far this node has compared the archive with its log
+   * @param isLeaderless whether a roll call or a recovery may be about to go by this look
    */
-  void look(ArchiveAccess.Self self, TxId checked) throws IOException {
+  void look(ArchiveAccess.Self self, TxId checked, boolean isLeaderless) throws IOException {
     if (isStoppedElsewhere) {
       return;
     }
@@ -123,7 +124,7 @@ final class ArchiveWatch {
       isDeclaredReal = decision.use() == Use.WRITES && access.isDeclaredReal();
       ArchiveEvidence found =
           switch (decision.use()) {
-            case WRITES -> heads(checked);
+            case WRITES -> heads(checked, isLeaderless);
             case READS -> without(State.NONE, decision.reason());
             case STOPS -> without(State.TAKEN_OVER, decision.reason());
           };
@@ -220,24 +221,18 @@ final class ArchiveWatch {
     contradiction = Optional.ofNullable(archived);
   }
 
-  /**
-   * A writer may have stopped between a chunk and its head, so a first look reads the chunk too.
-   */
-  private ArchiveEvidence heads(TxId checked) throws IOException {
+  /** A writer may have stopped before a chunk's head, so heads do only while there is a leader. */
+  private ArchiveEvidence heads(TxId checked, boolean isLeaderless) throws IOException {
     Optional<HalfMove> half = halfMove();
     if (half.isPresent()) {
       throw half.get().refusal();
     }
     Epochs found = access.epochs();
     Archive part = archive.in(found.lastPartOf(archive.incarnation()));
-    Optional<LogPosition> known = end;
-    long knownSeqno = known.map(LogPosition::seqno).orElse(0L);
     end =
         latest.use == Use.WRITES && found.equals(epochs)
-            ? ChunkHead.newest(part, head -> head.end().seqno() > knownSeqno)
-                .map(ChunkHead::end)
-                .or(() -> known)
-            : part.end(checked);
+            ? LogReach.endSince(part, end, isLeaderless)
+            : LogReach.endOf(part, checked);
     epochs = found;
     return new ArchiveEvidence(
         State.REACHED,

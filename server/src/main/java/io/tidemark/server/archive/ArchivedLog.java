@@ -76,6 +76,10 @@ final class ArchivedLog {
     return new ArchivedLog(source, onDamage, chunks);
   }
 
+  Archive archive() {
+    return archive;
+  }
+
   ObjectRanges ranges() {
     return ranges;
   }

@@ -1,11 +1,13 @@
 package io.tidemark.server.archive;
 
+import com.google.common.collect.Comparators;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
+import io.tidemark.log.TermHistory;
 import io.tidemark.replica.Batches;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.Archive.Span;
@@ -208,6 +210,17 @@ public final class Archiver {
   /** Any thread. */
   public Progress progress() {
     return progress;
+  }
+
+  /**
+   * Any thread. How far the archive is known to hold this node's log, given the end that a look has
+   * found. After a copy of a state, {@link #progress} begins where the log does, unchecked.
+   */
+  TxId checkedThrough(TxId end) {
+    Progress now = progress;
+    return now.restorable() || now.through().seqno() > base().seqno()
+        ? now.through()
+        : Comparators.min(now.through(), end);
   }
 
   /** Any thread. Has the log through a sequence number written at once, whoever's turn it is. */
@@ -473,12 +486,16 @@ public final class Archiver {
   }
 
   /**
-   * The end of the last chunk through a sequence number that has this node's history, going by the
-   * log's hash. It is never less than what this node's log cannot supply.
+   * How far through a sequence number the archive has this node's history without a hole, going by
+   * the log's hash. It is never less than what this node's log cannot supply.
    */
   long lastSharedThrough(long seqno) throws IOException {
     long least = Math.min(seqno, base().seqno());
-    for (Optional<Span> span = archive.lastSpanBefore(seqno + 1);
+    TermHistory terms = host.replicaStatus().terms().truncateAfter(seqno);
+    long whole =
+        LogReach.ofLog(new ArchivedLog(archive, host::damaged), terms)
+            .wholeAfter(Math.clamp(host.givenUpThrough(), least, seqno), seqno);
+    for (Optional<Span> span = archive.lastSpanBefore(whole + 1);
         span.isPresent() && span.get().last() > least;
         span = archive.lastSpanBefore(span.get().last())) {
       try {

@@ -16,6 +16,7 @@ import io.tidemark.api.procedure.Application;
 import io.tidemark.consensus.Overview;
 import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.FileDisk;
@@ -62,6 +63,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -87,6 +89,8 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private static final String SYNC_JOB = "reading what a restore needs";
   private static final String MOVE_JOB = "looking for what a move has left behind";
   private static final Duration MOVE_PAUSE = Duration.ofMinutes(10);
+  private static final String HOLES_JOB = "looking for holes";
+  private static final Duration HOLES_PAUSE = Duration.ofMinutes(1);
   private static final String TWINS_JOB = "giving each object a second copy";
   private static final Duration TWINS_PAUSE = Duration.ofDays(1);
   private static final int TWINNED_BYTES_PER_SECOND = 16 << 20;
@@ -114,6 +118,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       Archiver archiver,
       ArchivedIndex index,
       UnbrokenLog unbroken,
+      HoleSearch holes,
       StateCopier copier,
       RestoreCheck restoreCheck) {}
 
@@ -129,6 +134,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final ArchiveCycle cycle;
   private final ArchivedLog archived;
 
+  private final AtomicLong lackingSeqno = new AtomicLong();
   private final RetiredRuns retiredRuns;
   private final ArchiveRetention retention;
   private final SharedPlace shared;
@@ -145,6 +151,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       Executors.newCachedThreadPool(Thread.ofPlatform().name("archive-", 1).daemon().factory());
   private final Semaphore wake = new Semaphore(0);
   private final Semaphore wakeSyncs = new Semaphore(0);
+  private final Semaphore wakeHoles = new Semaphore(0);
   private volatile @Nullable ReplicaService replica;
   private volatile PartJobs jobs;
   private boolean hasResumedKey;
@@ -221,6 +228,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
         writer.archiver(),
         new ArchivedIndex(part, archived),
         new UnbrokenLog(part, retention, engine, shared, clock, health::damaged),
+        new HoleSearch(part, retention, clock),
         copier,
         new RestoreCheck(
             checked, writer.archiver(), copier, AtOnce.withinHeap(threads), this::damaged));
@@ -239,6 +247,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
         () -> repeat(REVOCATIONS_JOB, () -> mendRevocations(revocations), new Semaphore(0)));
     threads.execute(() -> repeat(SYNC_JOB, () -> answerSyncs(revocations), wakeSyncs));
     threads.execute(() -> repeat(MOVE_JOB, this::findLeftBehind, new Semaphore(0)));
+    threads.execute(() -> repeat(HOLES_JOB, this::findHoles, wakeHoles));
     threads.execute(() -> repeat(TWINS_JOB, this::copyLoneObjects, new Semaphore(0)));
     threads.execute(() -> repeat(KEYS_JOB, rotation::step, new Semaphore(0)));
     // At a start, the links to the other nodes may still be opening.
@@ -331,6 +340,34 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
         : BUSY_PAUSE.plusNanos(SURVEY_REST * (System.nanoTime() - start));
   }
 
+  /** The leader looks, and any node that has met a hole, until that is filled or given up. */
+  private Duration findHoles() throws IOException {
+    ReplicaStatus replicaStatus = replicaStatus();
+    long archivedSeqno = cycle.archivedSeqno();
+    if (archivedSeqno == 0 || !(replicaStatus.leading() || health.fails(HOLES_JOB))) {
+      return BUSY_PAUSE;
+    }
+    long retired;
+    try (View state = engine.view()) {
+      retired = Horizon.read(state::get).retiredThrough().seqno();
+    }
+    jobs.holes.requireRetiredRows(replicaStatus.terms(), retired);
+    jobs.holes.requireWholeLog(replicaStatus.terms(), archivedSeqno);
+    return HOLES_PAUSE;
+  }
+
+  /** What a sync finds is in the status from then on. */
+  private void requireWholeLog(TxId through) throws IOException {
+    try {
+      jobs.holes.requireWholeLog(replicaStatus().terms(), through.seqno());
+    } catch (IOException e) {
+      health.failed(HOLES_JOB, e);
+      throw e;
+    } finally {
+      wakeHoles.release();
+    }
+  }
+
   /** Has the status name a node that is pointed at a copy, long before anything depends on it. */
   private Duration comparePlaces() throws IOException {
     if (!cycle.mayWrite()) {
@@ -399,6 +436,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       var _ = mendRevocations(revocations);
       archive.requireNoStrangeRevocation(revocations.get());
       TxId through = jobs.restoreCheck.require(id);
+      requireWholeLog(through);
       asked.forEach(sync -> sync.answer().complete(through));
     } catch (IOException | RuntimeException e) {
       wake.release();
@@ -497,7 +535,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     var whole = new WholeLog(log, () -> terms, reader, health::isSilent);
     var origin =
         new RetiredOrigin(
-            terms, whole, archived.slices(terms), jobs.index, retention, new MemoryAllowance());
+            terms,
+            whole,
+            archived.slices(terms),
+            jobs.index,
+            new LackingRows(archived, retention, terms, lackingSeqno),
+            new MemoryAllowance());
     return new RetiredReader(application, snapshot, retiredRuns, origin, clock);
   }
 
@@ -545,13 +588,13 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   @Override
   public Optional<ArchiveStatus> status() {
-    Archiver.Progress progress = jobs.archiver.progress();
+    TxId end = watch.end().map(LogPosition::id).orElse(TxId.ZERO);
     ArchiveStatus.Builder status =
         health
             .describe()
             .setUrl(settings.url().toString())
-            .setThrough(Wire.version(progress.through()))
-            .setRestorable(progress.restorable())
+            .setThrough(Wire.version(jobs.archiver.checkedThrough(end)))
+            .setRestorable(jobs.archiver.progress().restorable())
             .setKeyFingerprint(archive.key().ring().newest().fingerprint())
             .addAllKeyIds(archive.key().ring().ids())
             .setOnOwnDisk(ownDisk.holdsTheArchive())
@@ -562,7 +605,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             .setProblem(problem())
             .setFirstTerm(
                 config.incarnation() == 0 ? 0 : replicaStatus().terms().incarnation().term());
-    watch.end().map(end -> Wire.version(end.id())).ifPresent(status::setEnd);
+    watch.end().ifPresent(_ -> status.setEnd(Wire.version(end)));
     return Optional.of(status.build());
   }
 

@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import com.google.common.collect.Comparators;
 import io.tidemark.api.TxId;
+import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.transfer.Restoration.Point;
 import java.io.IOException;
@@ -49,10 +50,12 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
       for (long number : place.incarnations()) {
         Archive part = succession.lastPartOf(epochs.incarnationOf(number));
         Optional<LogChunk> chunk = part.lastReadableChunk();
-        if (chunk.filter(end -> end.terms().isRehearsal()).isEmpty()) {
+        LogReach.Proof proof = LogReach.provedIn(part);
+        Optional<LogPosition> known = chunk.map(LogChunk::position).or(proof::announced);
+        if (known.filter(end -> end.terms().isRehearsal()).isEmpty()) {
           TxId kept = epochs.thatBegan(part.incarnation()).map(Epochs.Recovery::cut).orElse(last);
           last = Comparators.max(last, chunk.map(LogChunk::end).orElse(kept));
-          last = Comparators.max(last, LogReach.of(part).vouched());
+          last = Comparators.max(last, proof.lastCommit());
           chunk.flatMap(end -> restoreIn(end.terms(), source)).ifPresent(breaks::add);
         }
       }
@@ -66,7 +69,10 @@ record RestoreGate(@Nullable Evidence lost, @Nullable Break revived) {
         if (identity.first(ArchiveIdentity.Kind.DECLARED, each.incarnation()).isPresent()) {
           declared.add(each.firstTerm());
         }
-        boolean hasRun = identity.historyOf(each.incarnation()).isPresent();
+        // A restore can be redone only until its cluster has started.
+        boolean hasRun =
+            identity.historyOf(each.incarnation()).isPresent()
+                && succession.takeOverBy(each.incarnation()).equals(Optional.of(each));
         breaks.add(new Break(source, "take-over", each.firstTerm(), each.restored(), hasRun));
       }
       return new Evidence(source, last, breaks, takeOvers, declared);

@@ -337,10 +337,8 @@ public final class Restorer implements Restoration.Fate {
           to);
     }
     long millis = to == null ? Long.MAX_VALUE : millisOf(to);
-    ArchiveRestore restore =
-        incarnation == null
-            ? ArchiveRestore.to(source, millis)
-            : ArchiveRestore.to(source, incarnation, millis);
+    long meant = incarnation == null ? Succession.of(source).incarnationAt(millis) : incarnation;
+    ArchiveRestore restore = ArchiveRestore.to(source, meant, millis, !order.takesOver);
     if (to == null) {
       restore.requireEndAtOrAfter(folder.seen == null ? TxId.ZERO : folder.seen.reached());
     } else {

@@ -26,7 +26,7 @@ record RetiredOrigin(
     WholeLog whole,
     ArchivedLog.Slices slices,
     ArchivedIndex index,
-    ArchiveRetention retention,
+    LackingRows lacking,
     MemoryAllowance allowance)
     implements RetiredReader.Origin {
   /** For more transactions than this, a whole chunk takes fewer requests. */
@@ -36,6 +36,17 @@ record RetiredOrigin(
 
   @Override
   public List<TxBatch> batches(long after, long through) {
+    try {
+      return read(after, through);
+    } catch (TidemarkException e) {
+      if (e.code() == ErrorCode.TOO_OLD && whole.ask(() -> lacking.wouldNowPass(after))) {
+        throw TidemarkException.unavailable("the archive has given up more rows than was known");
+      }
+      throw e;
+    }
+  }
+
+  private List<TxBatch> read(long after, long through) {
     boolean isShort = through - after <= MOST_IN_A_SLICE;
     List<LogEntry> entries =
         isShort && after < whole.base().seqno()
@@ -76,11 +87,7 @@ record RetiredOrigin(
 
   @Override
   public long givenUpBefore(long millis) {
-    return whole
-        .ask(() -> retention.edgeFor(Reading.APPENDS, terms))
-        .filter(edge -> edge.millis() < millis)
-        .map(edge -> edge.last().seqno())
-        .orElse(0L);
+    return whole.ask(() -> lacking.givenUpBefore(millis));
   }
 
   @Override

@@ -395,7 +395,7 @@ public final class Succession {
     for (long rival : rivals) {
       Archive part = lastPartOf(rival);
       TxId end = part.lastReadableChunk().map(LogChunk::end).orElse(TxId.ZERO);
-      TxId vouched = LogReach.of(part).vouched();
+      TxId vouched = LogReach.provedIn(part).lastCommit();
       for (TxId id : List.of(end, vouched)) {
         newestHasAll &=
             rival == rivals.last()
@@ -506,7 +506,7 @@ public final class Succession {
   }
 
   /** Of a restore that was redone, the last counts. */
-  private Optional<TakeOver> takeOverBy(long incarnation) {
+  Optional<TakeOver> takeOverBy(long incarnation) {
     return chain.stream()
         .filter(each -> each.incarnation == incarnation)
         .max(Comparator.comparingLong(TakeOver::firstTerm));

@@ -42,14 +42,25 @@ final class TimeCut {
     }
   }
 
-  /** An entry and its date. */
-  private record Dated(LogEntry entry, long millis) {}
+  /** What comes first after a sequence number, leaving out entries that have no date. */
+  private sealed interface Next {}
+
+  private record Dated(LogEntry entry, long millis) implements Next {}
+
+  /** The entry after this sequence number is missing or damaged. */
+  private record Hole(long after) implements Next {}
+
+  private record Nothing() implements Next {}
 
   /**
    * Searches the log by halves for the last ID at or before both limits, and refuses a time before
-   * the history's first date. Log that the archive lacks counts as early.
+   * the history's first date.
+   *
+   * @param copied the replay begins here. So a hole before this is passed, and no cut lies beyond
+   *     one after it
    */
-  static Point find(ArchivedLog log, TermHistory terms, long lastSeqno, long lastMillis)
+  static Point find(
+      ArchivedLog log, TermHistory terms, long copied, long lastSeqno, long lastMillis)
       throws IOException {
     long cut = lastSeqno;
     long millis = 0;
@@ -58,19 +69,23 @@ final class TimeCut {
     long low = lastMillis == Long.MAX_VALUE ? Math.max(0, lastSeqno - MOST_UNDATED) : 0;
     for (long high = lastSeqno; low < high; ) {
       long middle = low + (high - low) / 2;
-      Dated next = firstDatedAfter(middle, log, terms, high).orElse(null);
-      if (next == null) {
+      switch (nextAfter(middle, log, terms, high)) {
+        case Dated next when next.millis <= lastMillis -> {
+          millis = next.millis;
+          low = next.entry.lastSeqno();
+        }
+        case Dated next -> {
+          cut = next.entry.firstSeqno() - 1;
+          firstLateMillis = next.millis;
+          high = middle;
+        }
+        case Hole hole when hole.after < copied -> low = hole.after + 1;
+        case Hole _ -> {
+          firstLateMillis = 0;
+          high = middle;
+        }
         // Most often the history ends with entries that have no date, such as an election's.
-        boolean isMissing = entriesIfWhole(middle, log, terms).isEmpty();
-        low = isMissing ? middle + 1 : low;
-        high = isMissing ? high : middle;
-      } else if (next.millis <= lastMillis) {
-        millis = next.millis;
-        low = next.entry.lastSeqno();
-      } else {
-        cut = next.entry.firstSeqno() - 1;
-        firstLateMillis = next.millis;
-        high = middle;
+        case Nothing _ -> high = middle;
       }
     }
     if (low == 0 && firstLateMillis > 0) {
@@ -81,23 +96,23 @@ final class TimeCut {
     return new Point(new TxId(terms.termAt(cut), cut), terms.truncateAfter(cut), millis);
   }
 
-  private static Optional<Dated> firstDatedAfter(
+  private static Next nextAfter(
       long seqno, ArchivedLog log, TermHistory terms, long limit) throws IOException {
     var reader = new BatchReader();
     for (long after = seqno; after < limit; ) {
       List<LogEntry> entries = entriesIfWhole(after, log, terms);
       if (entries.isEmpty()) {
-        break;
+        return new Hole(after);
       }
       for (LogEntry entry : entries) {
         long millis = reader.open(Batches.of(entry)).wallMillis();
         if (entry.firstSeqno() <= limit && millis > 0) {
-          return Optional.of(new Dated(entry, millis));
+          return new Dated(entry, millis);
         }
         after = entry.lastSeqno();
       }
     }
-    return Optional.empty();
+    return new Nothing();
   }
 
   private static List<LogEntry> entriesIfWhole(long seqno, ArchivedLog log, TermHistory terms)

@@ -16,8 +16,7 @@ import java.util.function.LongSupplier;
 /**
  * Sees to it that the archive has the rows that are due to retire, just before they leave the
  * nodes. It reads their log, as a later reader would. Where that is missing or damaged, it stores
- * an {@link AppendsChunk} and reads that. It also reports rows that have retired, and that the
- * archive no longer lists. One thread calls {@link #survey}, and any other the rest.
+ * an {@link AppendsChunk} and reads that. One thread calls {@link #survey}, and any other the rest.
  */
 final class UnbrokenLog {
   private record Stretch(long after, long through) {}
@@ -30,11 +29,7 @@ final class UnbrokenLog {
 
   private static final int CHUNKS_IN_A_SURVEY = 64;
 
-  /** After a search for retired rows that the archive lacks, the rest for each listing. */
-  private static final long SEARCH_REST_NANOS = Duration.ofMinutes(1).toNanos();
-
   private final Archive archive;
-  private final Consumer<IOException> onDamage;
   private final ArchivedLog log;
   private final ArchiveRetention retention;
   private final Engine engine;
@@ -44,12 +39,6 @@ final class UnbrokenLog {
   private volatile Stretch wanted = new Stretch(0, 0);
   private volatile Found found = new Found(new Stretch(0, 0), 0, -1);
 
-  /** The search has found the retired rows through here listed. */
-  private long searchedSeqno;
-
-  private long searchDueNanos;
-  private long listings;
-
   UnbrokenLog(
       Archive archive,
       ArchiveRetention retention,
@@ -57,14 +46,12 @@ final class UnbrokenLog {
       SharedPlace shared,
       LongSupplier nanoClock,
       Consumer<IOException> onDamage) {
-    this.onDamage = onDamage;
     this.archive = archive;
     this.log = new ArchivedLog(archive, onDamage::accept);
     this.retention = retention;
     this.engine = engine;
     this.shared = shared;
     this.clock = nanoClock;
-    searchDueNanos = nanoClock.getAsLong();
   }
 
   /** How far the rows after a position are known to be safe. Surveys go on towards {@code due}. */
@@ -91,9 +78,6 @@ final class UnbrokenLog {
     long doubted = known > asked.after ? before.doubts : doubts.get();
     long reached = asked.after;
     try {
-      if (through > 0) {
-        searchRetired(terms);
-      }
       long listed = listedThrough(terms, asked.after, known);
       found = new Found(new Stretch(asked.after, listed), sinceNanos, doubted);
       reached = listed < limit ? readInSharedPlace(terms, listed, limit) : listed;
@@ -111,80 +95,20 @@ final class UnbrokenLog {
     return holds ? Math.max(seqno, known.stretch.through) : seqno;
   }
 
-  /** Looks at one more listing of the chunks whose rows have left the nodes. */
-  private void searchRetired(TermHistory terms) throws IOException {
-    long now = clock.getAsLong();
-    if (now - searchDueNanos < 0) {
-      return;
-    }
-    long retired;
-    try (View state = engine.view()) {
-      retired = Horizon.read(state::get).retiredThrough().seqno();
-    }
-    log.forgetIncarnations();
-    long after = searchedSeqno > 0 || retired == 0 ? searchedSeqno : givenUpOnRecord(terms);
-    searchedSeqno = after < retired ? listedAfter(terms, after, after + 1) : retired;
-    if (searchedSeqno >= retired) {
-      searchedSeqno = 0;
-      searchDueNanos = now + SEARCH_REST_NANOS * (1 + listings);
-      listings = 0;
-    } else if (searchedSeqno > after) {
-      listings++;
-    } else {
-      long edge =
-          retention.edgeFor(Reading.APPENDS, terms).map(gone -> gone.last().seqno()).orElse(0L);
-      searchedSeqno = Math.max(after, Math.max(edge, givenUpOnRecord(terms)));
-      if (searchedSeqno == after) {
-        searchDueNanos = now + SEARCH_REST_NANOS;
-        onDamage.accept(
-            new IOException(
-                ("it lacks rows that have retired, after sequence number %d. Copy them from the"
-                        + " archive that has them with 'tidemark archive move --from', or give them"
-                        + " up with 'tidemark archive move --lost'")
-                    .formatted(after)));
-      }
-    }
-  }
-
-  /** A cluster that is no successor was restored with {@code --without-retired}, or had none. */
-  private long givenUpOnRecord(TermHistory terms) throws IOException {
-    ArchiveIdentity identity = ArchiveIdentity.read(archive);
-    long incarnation = Epochs.of(identity).incarnationOf(archive.incarnation());
-    return Math.max(
-        identity.givenUpThrough(incarnation, terms),
-        incarnation == 0 ? terms.incarnation().seqno() : 0);
-  }
-
   /** What was read may have vanished since. */
   private long listedThrough(TermHistory terms, long after, long through) throws IOException {
-    long reached = after;
-    while (reached < through) {
-      long next = listedAfter(terms, reached, through);
-      if (next <= reached) {
-        break;
-      }
-      reached = next;
-    }
-    return Math.min(reached, through);
-  }
-
-  /** How far the names go on within one term, as the log is stored term by term. */
-  private long listedAfter(TermHistory terms, long seqno, long enough) throws IOException {
-    long term = terms.termAt(seqno + 1);
-    long next = ArchivedLog.markAfter(terms, seqno).isEmpty() ? seqno : seqno + 1;
-    for (Archive part : next > seqno ? List.<Archive>of() : log.holdersOf(terms, seqno + 1)) {
-      next = Math.max(next, part.reachAfter(seqno, enough));
-    }
-    for (Archive part : next > seqno ? List.<Archive>of() : log.appends()) {
-      next = Math.max(next, part.reachAfter(seqno, enough));
-    }
-    next = Math.min(next, terms.firstSeqnoAfter(term).orElse(Long.MAX_VALUE) - 1);
-    return next > seqno ? next : retention.unwantedRowsThrough(terms);
+    LogReach reach = LogReach.ofRows(log, terms);
+    long whole = reach.wholeAfter(after, through);
+    return whole < through
+        ? Math.min(
+            through, reach.wholeAfter(Math.max(whole, retention.unwantedRowsThrough(terms)), through))
+        : through;
   }
 
   /** A mount can change at any time, so the place is proved both before the reading and after. */
   private long readInSharedPlace(TermHistory terms, long after, long limit) throws IOException {
     shared.require();
+    log.forgetIncarnations();
     long reached = readOn(terms, after, limit);
     shared.require();
     return reached;

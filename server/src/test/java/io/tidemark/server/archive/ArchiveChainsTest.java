@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class ArchiveChainsTest {
   private static final int STEPS = 25;
+  private static final int STEPS_WITH_FAILED_ROUNDS = 6;
 
   @TempDir Path scratch;
 
@@ -26,9 +27,23 @@ class ArchiveChainsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyRestoreGivesTheModelsStateAndLosesNothingUnasked(long seed) throws IOException {
+    run(seed, STEPS, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void thatHoldsWhicheverUploadsOfARoundFail(long seed) throws IOException {
+    run(seed, STEPS_WITH_FAILED_ROUNDS, true);
+  }
+
+  private void run(long seed, int steps, boolean failsRounds) throws IOException {
     var chain = new Chain(new Random(seed), seed % 2 == 0 ? Chain.RETENTION : null, scratch);
     try {
-      for (int step = 0; step < STEPS; step++) {
+      for (int step = 0; step < steps; step++) {
+        if (failsRounds) {
+          chain.failARound();
+          chain.check();
+        }
         chain.step();
         chain.check();
       }

@@ -216,10 +216,10 @@ class ArchiveKeyTest {
     var head = new ChunkHead(beyond, 0, 0, Bytes.EMPTY);
 
     head.put(node.with(ObjectSignatures.NONE), "n1", true);
-    assertThat(node.end(TxId.ZERO)).isEmpty();
+    assertThat(LogReach.endOf(node, TxId.ZERO)).isEmpty();
 
     head.put(node, "n1", true);
-    assertThat(node.end(TxId.ZERO)).contains(beyond);
+    assertThat(LogReach.endOf(node, TxId.ZERO)).contains(beyond);
   }
 
   @Test

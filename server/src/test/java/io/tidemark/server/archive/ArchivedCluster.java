@@ -324,7 +324,7 @@ final class ArchivedCluster {
     }
 
     void restart(TxId bookmark) {
-      var round = new RoundSize(chunkBytes, RoundSize.SMALL, RoundSize.LARGEST);
+      RoundSize round = roundSize();
       writeTo(
           archive,
           new Archiver(
@@ -333,7 +333,13 @@ final class ArchivedCluster {
 
     void restartCycle() {
       var settings = new ArchiveConfig(URI.create("s3://place"), scratch, DELAY, retention);
-      cycle = new ArchiveCycle(archive, settings, notes, log.reader(), this, Runnable::run);
+      cycle =
+          new ArchiveCycle(
+              archive, settings, notes, log.reader(), this, Runnable::run, this::roundSize);
+    }
+
+    private RoundSize roundSize() {
+      return new RoundSize(chunkBytes, RoundSize.SMALL, RoundSize.LARGEST);
     }
 
     private void step() throws IOException {

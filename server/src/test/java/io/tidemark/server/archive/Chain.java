@@ -141,6 +141,49 @@ final class Chain {
     archive();
   }
 
+  /** Any subset of a round's uploads fails. The nodes then go on, or are recovered. */
+  void failARound() throws IOException {
+    Commit archived = head;
+    real.withChunkBytes(1).withCycles();
+    for (int i = 0; i < RoundSize.SMALL; i++) {
+      head = commitAfter(head);
+    }
+    Map<String, Boolean> isLost = new TreeMap<>();
+    FaultyStore store = folder.place().store;
+    store.losesUpload =
+        name ->
+            name.matches(".*/(log|log_twin|announced)/.*")
+                && isLost.computeIfAbsent(name, _ -> random.nextInt(3) == 0);
+    try {
+      real.runFor(15);
+    } catch (IOException _) {
+      // The power fails here.
+    }
+    store.losesUpload = _ -> false;
+    story.add("A round after %s loses %s".formatted(archived, isLost));
+    assertATakeOverNamesAllThatWasAnnounced(archived);
+    if (random.nextInt(3) > 0) {
+      story.add("  and the cluster is recovered");
+      recoverAt(head.history().get(random.nextInt(RoundSize.SMALL)), 0);
+    }
+    real.withChunkBytes(Archiver.CHUNK_BYTES).withCycles();
+    head = commitAfter(head);
+    archive();
+  }
+
+  private void assertATakeOverNamesAllThatWasAnnounced(Commit archived) throws IOException {
+    Place place = folder.place();
+    Archive part = Succession.of(real.archive).lastPartOf(head.incarnation);
+    long announced = part.announcements().lastSpan().orElseThrow().last();
+    now += 1000;
+    var order = new Order(now, folder, place, new Archived(place, archived, Naming.ID), true);
+    if (announced > archived.id.seqno() && hasItsOwnId(archived)) {
+      assertThat(advised(order, new Consent(null, false, false)).giveUp())
+          .as("what a take-over at %s must give up", archived)
+          .isEqualTo(new TxId(real.terms().termAt(announced), announced));
+    }
+  }
+
   private Commit commitAfter(@Nullable Commit last) {
     now += 1000;
     real.millis = now;
@@ -469,8 +512,11 @@ final class Chain {
         head.history().stream()
             .takeWhile(commit -> commit.incarnation == head.incarnation)
             .toList();
-    Commit cut = pick(own.stream().filter(this::isRecent).toList());
-    List<Commit> tail = own.subList(0, own.indexOf(cut));
+    recoverAt(pick(own.stream().filter(this::isRecent).toList()), reissued);
+  }
+
+  private void recoverAt(Commit cut, int reissued) throws IOException {
+    List<Commit> tail = head.history().subList(0, head.history().indexOf(cut));
     givenUp.addAll(tail);
     folder.place().commits.removeAll(tail);
     replaced.add(real);

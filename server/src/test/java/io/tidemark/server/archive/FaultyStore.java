@@ -9,6 +9,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Objects in memory, with the faults of a real store. */
 final class FaultyStore implements ObjectStore {
@@ -31,6 +32,9 @@ final class FaultyStore implements ObjectStore {
   /** Is told the name of each object that is about to be stored. */
   Consumer<String> beforePut = _ -> {};
 
+  /** Whether the upload of an object fails. */
+  Predicate<String> losesUpload = _ -> false;
+
   int refusals;
   int chunkPuts;
   int copyPuts;
@@ -43,6 +47,9 @@ final class FaultyStore implements ObjectStore {
   public void put(String name, byte[] content) throws IOException {
     beforePut.accept(name);
     maybeFail();
+    if (losesUpload.test(name)) {
+      throw new IOException("the upload was lost");
+    }
     if (isReadOnly) {
       throw new IOException("Access denied");
     }

@@ -138,11 +138,11 @@ class MissingEndTest {
     TxId last = cluster.committed.position();
     store.names("/checked/").forEach(store.objects::remove);
     store.names("/announced/").forEach(store.objects::remove); // Release 0.2.0 wrote neither.
-    assertThat(archive.end(early)).map(LogPosition::id).contains(last);
+    assertThat(LogReach.endOf(archive, early)).map(LogPosition::id).contains(last);
     store.unreadable.add(store.names("/log/").getLast());
 
-    assertThatCode(() -> archive.end(last)).doesNotThrowAnyException();
-    assertThatThrownBy(() -> archive.end(early)).hasMessageContaining("cannot be read");
+    assertThatCode(() -> LogReach.endOf(archive, last)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> LogReach.endOf(archive, early)).hasMessageContaining("cannot be read");
   }
 
   @Test
@@ -218,9 +218,9 @@ class MissingEndTest {
     cluster.settle();
     store.unreadable.add(store.names("/log/").getLast());
 
-    assertThatCode(() -> archive.end(lastRead)).doesNotThrowAnyException();
+    assertThatCode(() -> LogReach.endOf(archive, lastRead)).doesNotThrowAnyException();
     TxId last = cluster.committed.position();
-    assertThat(archive.end(lastRead)).map(LogPosition::id).contains(last);
+    assertThat(LogReach.endOf(archive, lastRead)).map(LogPosition::id).contains(last);
 
     cluster.nodes.forEach(node -> node.restart(lastRead));
     cluster.settle();
@@ -246,7 +246,7 @@ class MissingEndTest {
     assertThat(store.names("/checked/")).isEqualTo(heads);
     store.unreadable.add(store.names("/log/").getLast());
 
-    assertThat(archive.end(lastRead)).map(LogPosition::id).contains(last);
+    assertThat(LogReach.endOf(archive, lastRead)).map(LogPosition::id).contains(last);
 
     cluster.nodes.forEach(node -> node.restart(lastRead));
     cluster.settle();

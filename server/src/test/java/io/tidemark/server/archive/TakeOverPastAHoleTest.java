@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.provenance.Signers;
@@ -96,6 +97,46 @@ class TakeOverPastAHoleTest {
     ArchiveRestore plan = rehearsed(null, Duration.ofMinutes(1));
     store.objects.put(name, chunk);
     assertThat(loaded(plan)).isEqualTo(ends.getLast());
+  }
+
+  @Test
+  void aRestoreToATimeAnnouncesTheIdThatItKeepsWhereverAChunkIsMissingOrDamaged()
+      throws IOException {
+    archiveChunks(founded(), 12);
+    for (String name : store.names("/log/").subList(3, 11)) {
+      byte[] chunk = store.objects.remove(name);
+      assertThat(rehearsed(times.get(1).toString(), LATER).preview().id()).isEqualTo(ends.get(1));
+      store.objects.put(name, chunk.clone());
+      store.damage(name);
+      assertThat(rehearsed(times.get(1).toString(), LATER).preview().id()).isEqualTo(ends.get(1));
+      store.objects.put(name, chunk);
+    }
+  }
+
+  @Test
+  void chunksOnTheirWayHinderNoRehearsalAndATakeOverMustNameThem() throws IOException {
+    archiveChunks(founded(), 4);
+    store.names("/log/").subList(1, 4).forEach(store.objects::remove);
+    store.names("/checked/").forEach(store.objects::remove);
+
+    assertThat(loaded(rehearsed(null, Duration.ZERO))).isEqualTo(ends.getFirst());
+    String to = ends.getFirst().toString();
+    assertThatIOException()
+        .isThrownBy(() -> judged(to, null))
+        .withMessageEndingWith("give --give-up " + ends.getLast());
+    assertThat(loaded(judged(to, ends.getLast()))).isEqualTo(ends.getFirst());
+    assertThat(LogReach.endOf(archive, TxId.ZERO)).map(LogPosition::id).contains(ends.getLast());
+  }
+
+  @Test
+  void aTakeOverThatWasRedoneToALaterPointGaveNothingUp() throws IOException {
+    archiveChunks(founded(), 3);
+    Archive heirs = archive.in(RESTORED - 10);
+    Succession.of(heirs).takeOver(RESTORED - 9, ends.get(0), 0);
+    Succession.of(heirs).takeOver(RESTORED - 8, ends.get(2), 0);
+    Succession.of(heirs).register(new HistoryId("0".repeat(32)));
+
+    assertThat(loaded(judged(ends.get(1).toString(), ends.get(2)))).isEqualTo(ends.get(1));
   }
 
   private ArchivedCluster founded() {

@@ -1,6 +1,7 @@
 package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
@@ -28,6 +29,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -194,27 +196,104 @@ class UnbrokenLogTest {
   }
 
   @Test
-  void retiredRowsThatTheArchiveLacksAreNamedAsAProblem() throws IOException {
+  void retiredRowsThatTheArchiveLacksAreNamedUntilTheyAreBack() throws IOException {
+    HoleSearch holes = holes();
+    holes.requireRetiredRows(cluster.terms(), 5);
+    var all = Map.copyOf(store.objects);
     emptyTheArchive();
-    retireFiveTransactions(cluster.committed);
 
-    var _ = retirable(unbroken(cluster.committed, null));
+    assertThatThrownBy(() -> holes.requireRetiredRows(cluster.terms(), 5))
+        .hasMessageContaining("lacks rows that have retired");
 
-    assertThat(health.problem()).isNotEmpty();
+    store.objects.putAll(all);
+    holes.requireRetiredRows(cluster.terms(), 5);
   }
 
   @Test
-  void retiredRowsThatAreArchivedOrWereGivenUpAreNoProblem() throws IOException {
-    var state = new MemoryEngine();
-    state.replaceWith(cluster.committed.durableBatches());
-    retireFiveTransactions(state);
-    var _ = retirable(unbroken(state, null));
-
+  void retiredRowsThatWereGivenUpAreNoProblem() throws IOException {
     emptyTheArchive();
-    ArchiveIdentity.add(archive, ArchiveIdentity.Kind.LOST, "5", new byte[0]);
-    var _ = retirable(unbroken(state, null));
+    ArchiveIdentity.giveUpThrough(archive, 5);
 
-    assertThat(health.problem()).isEmpty();
+    assertThatCode(() -> holes().requireRetiredRows(cluster.terms(), 5)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aHoleInTheLogIsNamedUntilItIsGivenUp() throws IOException {
+    Archive.Span lost = archive.chunksFrom(0).get(3);
+    store.objects.remove(archive.nameOf(lost));
+
+    assertThatThrownBy(() -> holes().requireWholeLog(cluster.terms(), last()))
+        .hasMessageContaining("after sequence number %d, through %d", lost.first() - 1, lost.last());
+
+    ArchiveIdentity.giveUpThrough(archive, lost.last());
+    holes().requireWholeLog(cluster.terms(), last());
+  }
+
+  @Test
+  void neitherALateStartNorARetentionLeavesAHole() throws IOException {
+    emptyTheArchive();
+    assertThatCode(() -> holes().requireWholeLog(cluster.terms(), last()))
+        .doesNotThrowAnyException();
+
+    runUnderRetention(Duration.ofMinutes(1));
+    assertThatCode(() -> holes().requireWholeLog(cluster.terms(), last()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aNodeWhoseLogBeginsBeyondTheArchiveDoesNotClaimThatItReachesThere() throws IOException {
+    TxId archived = cluster.committed.position();
+    cluster.commit();
+    ArchivedCluster.Node joiner = cluster.nodes.getLast();
+    joiner.catchUp(Long.MAX_VALUE);
+    joiner.log.log().reset(joiner.log.reader().positionAt(last()));
+    joiner.log.writer().step();
+    joiner.restart(joiner.log.reader().base());
+
+    assertThat(joiner.archiver.checkedThrough(archived)).isEqualTo(archived);
+    assertThat(joiner.archiver.checkedThrough(TxId.ZERO)).isEqualTo(TxId.ZERO);
+  }
+
+  @Test
+  void aSearchOfAllTimesPassesOnlyTheRowsThatALostArchiveHad() throws IOException {
+    assertThat(lacking(new AtomicLong()).givenUpBefore(Long.MAX_VALUE)).isZero();
+    emptyTheArchive();
+    ArchiveIdentity.giveUpThrough(archive, last());
+    UnbrokenLog unbroken = unbroken(cluster.committed, null);
+    long retired = 5;
+    do {
+      var _ = unbroken.reachAfter(retired, last());
+    } while (unbroken.survey(cluster.terms(), last()));
+
+    assertThat(lacking(new AtomicLong()).givenUpBefore(Long.MAX_VALUE)).isEqualTo(retired);
+    assertThat(lacking(new AtomicLong()).givenUpBefore(cluster.millis)).isZero();
+  }
+
+  @Test
+  void aSearchThatMeetsALaterHolePassesItNextTimeOnlyIfItWasGivenUp() throws IOException {
+    Archive.Span lost = archive.chunksFrom(0).get(3);
+    byte[] chunk = store.objects.remove(archive.nameOf(lost));
+    var shared = new AtomicLong();
+    LackingRows search = lacking(shared);
+    assertThat(search.givenUpBefore(Long.MAX_VALUE)).isZero();
+    assertThat(search.wouldNowPass(lost.first() - 1)).isFalse();
+
+    ArchiveIdentity.giveUpThrough(archive, last());
+    assertThat(lacking(shared).wouldNowPass(lost.first() - 1)).as("a statement").isFalse();
+    assertThat(search.wouldNowPass(lost.first() - 1)).isTrue();
+    assertThat(lacking(shared).givenUpBefore(Long.MAX_VALUE)).isEqualTo(lost.last());
+
+    store.objects.put(archive.nameOf(lost), chunk);
+    assertThat(lacking(shared).givenUpBefore(Long.MAX_VALUE)).isZero();
+  }
+
+  private HoleSearch holes() {
+    return new HoleSearch(archive, cluster.retention(), () -> 0);
+  }
+
+  private LackingRows lacking(AtomicLong lastHole) {
+    return new LackingRows(
+        new ArchivedLog(archive, _ -> {}), cluster.retention(), cluster.terms(), lastHole);
   }
 
   private void retireFiveTransactions(MemoryEngine state) {
