@@ -29,8 +29,8 @@ public final class LogEntry {
     /** A {@link Membership}, which holds from the moment that the entry is appended. */
     MEMBERS,
     /**
-     * The first entry of a leader after an operator's {@code recover}. Commits may be missing. It
-     * holds the term of the latest commit that the leader knew of.
+     * The first entry of a leader after an operator's {@code recover}. Commits may be missing. See
+     * {@link BreakEntry}.
      */
     RECOVERY;
 

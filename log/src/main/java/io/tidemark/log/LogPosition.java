@@ -39,9 +39,11 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     next = mix(next, entry.lastSeqno());
     next = mix(next, (long) entry.payload().length << Byte.SIZE | entry.kind().code());
     next = mix(next, entry.checksum());
+    // A break that names no term reaches back over none.
     TermHistory termsAfter =
         entry.kind() == LogEntry.Kind.RECOVERY
-            ? terms.afterRecovery(entry.term(), entry.firstSeqno(), committedTermIn(entry))
+            ? terms.afterRecovery(
+                entry.term(), entry.firstSeqno(), BreakEntry.sharedTermIn(entry).orElse(id.term()))
             : terms.with(entry.term(), entry.firstSeqno());
     MemberHistory membersAfter = members;
     if (entry.kind() == LogEntry.Kind.MEMBERS) {
@@ -81,12 +83,6 @@ public record LogPosition(TxId id, long hash, TermHistory terms, MemberHistory m
     byte[] list = founders.encode();
     var payload = ByteBuffer.allocate(list.length + HistoryId.BYTES + Long.BYTES);
     return payload.put(list).put(history.bytes()).putLong(nonce).array();
-  }
-
-  /** An entry that names none reaches back over no term. */
-  private long committedTermIn(LogEntry recovery) {
-    byte[] payload = recovery.payload();
-    return payload.length < Long.BYTES ? id.term() : ByteBuffer.wrap(payload).getLong();
   }
 
   /** Another position of this log: an earlier one, or one with no new term or members between. */

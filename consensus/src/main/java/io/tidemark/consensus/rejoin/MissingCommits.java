@@ -12,13 +12,15 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The proved commits that the logs of a roll call lack, and who holds them.
  *
  * @param floors those that bind the logs, oldest first
+ * @param dropped an archived commit that every log lacks, since a recovery did not see it
  */
-public record MissingCommits(Roll roll, List<Floor> floors) {
+public record MissingCommits(Roll roll, List<Floor> floors, @Nullable TxId dropped) {
   /** What even the best log lacks. */
   public List<Missing> inBest() {
     return describe(roll.best()::lacks);
@@ -35,21 +37,9 @@ public record MissingCommits(Roll roll, List<Floor> floors) {
         floor -> floor.forked() || roll.answers().stream().anyMatch(r -> r.lacks(floor)));
   }
 
-  /**
-   * Throws unless the operator has named what a recovery would lose. Who goes on after losing a
-   * majority of the disks expects to lose their last commits, and need name only those that the
-   * archive could bring back, or that a fork has displaced. But if no intact disk answers, a silent
-   * voter may have the only one.
-   */
+  /** Throws unless the operator has named every proved commit that a recovery would lose. */
   public void requireNamed(List<TxId> named) {
-    boolean isExpected =
-        roll.mayHaveLostACommit()
-            && (roll.absent().isEmpty()
-                || roll.answers().stream().anyMatch(report -> report.disk() == DiskState.INTACT))
-            && roll.answers().stream().noneMatch(report -> report.proofs().showsAFork());
-    if (floors.stream()
-        .filter(roll.best()::lacks)
-        .anyMatch(floor -> !isNamed(floor, named) && (!isExpected || isArchived(floor)))) {
+    if (inBest().stream().anyMatch(missing -> !isNamed(missing.id(), named))) {
       throw new IllegalArgumentException(
           ("going on from the log of %s would lose the Committed writes through %s. To accept that, add"
                   + " %s")
@@ -65,8 +55,7 @@ public record MissingCommits(Roll roll, List<Floor> floors) {
   }
 
   /** Naming a commit also gives up the earlier ones of its term. */
-  public static boolean isNamed(Floor floor, List<TxId> named) {
-    TxId id = floor.id();
+  public static boolean isNamed(TxId id, List<TxId> named) {
     return named.stream().anyMatch(name -> name.term() == id.term() && name.seqno() >= id.seqno());
   }
 
@@ -94,7 +83,11 @@ public record MissingCommits(Roll roll, List<Floor> floors) {
         lastOfTerms.addFirst(floor);
       }
     }
-    return lastOfTerms.stream().map(this::locate).distinct().toList();
+    return Stream.concat(
+            Stream.ofNullable(dropped).map(id -> new Missing(id, List.of(Floor.ARCHIVE), List.of())),
+            lastOfTerms.stream().map(this::locate))
+        .distinct()
+        .toList();
   }
 
   private Missing locate(Floor floor) {

@@ -22,6 +22,8 @@ import io.tidemark.consensus.replication.Progress;
 import io.tidemark.consensus.replication.Replicator;
 import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
+import io.tidemark.consensus.state.Floors;
+import io.tidemark.log.BreakEntry;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.Membership;
@@ -101,9 +103,9 @@ public final class Leader implements RaftRole {
     byte[] nonce = ByteBuffer.allocate(Long.BYTES).putLong(state.origin().boot() ^ now).array();
     boolean recovered = state.isBreakDue();
     if (recovered) {
-      var known =
-          ByteBuffer.allocate(Long.BYTES + nonce.length).putLong(state.floors().lastSharedTerm());
-      log.appendOwn(term, LogEntry.Kind.RECOVERY, known.put(nonce).array());
+      Floors floors = state.floors();
+      byte[] payload = BreakEntry.payload(floors.lastSharedTerm(), nonce, floors.isBlind());
+      log.appendOwn(term, LogEntry.Kind.RECOVERY, payload);
     }
     if (log.members().changedAt() == 0) {
       log.appendOwn(term, LogEntry.Kind.MEMBERS, log.membership().encode());

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,7 +168,7 @@ public final class RollCall implements RaftRole {
 
   /** An answer can be held only to the floors that were known before it was asked for. */
   private MissingCommits missingIn(Roll roll, long knownAt) {
-    return new MissingCommits(roll, floors.binding(roll.history(), knownAt));
+    return new MissingCommits(roll, floors.binding(roll.history(), knownAt), floors.dropped());
   }
 
   @Override
@@ -216,19 +217,16 @@ public final class RollCall implements RaftRole {
         || floors.binding(log.history(), passBeganAt).contains(floor);
   }
 
-  /** The archive may have been reached only after the operator spoke. */
+  /** The archive may have been reached, or a head shown, only after the operator spoke. */
   private void giveUpFloors() {
     RecoveryOrder recovery = state.recovery();
     HistoryId history = log.history();
     if (recovery == null || history == null) {
       return;
     }
-    if (floors.lacking().stream()
-        .anyMatch(
-            floor ->
-                MissingCommits.isArchived(floor)
-                    && !MissingCommits.isNamed(floor, recovery.lost()))) {
-      host.note("calls its recovery off: the archive holds commits that it would lose");
+    if (Stream.concat(floors.lacking().stream().map(Floor::id), Stream.ofNullable(floors.dropped()))
+        .anyMatch(id -> !MissingCommits.isNamed(id, recovery.lost()))) {
+      host.note("calls its recovery off: it would lose commits that were not named");
       state.setRecovery(null);
     } else {
       floors.giveUpBefore(new Epoch(history, state.term()));

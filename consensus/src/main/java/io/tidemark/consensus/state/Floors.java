@@ -39,6 +39,10 @@ public final class Floors {
   private final List<Kept> all = set.all();
 
   private @Nullable Epoch recovering;
+
+  /** Whether the archive was waived at some time during that recovery. */
+  private boolean wasWaived;
+
   private @Nullable Head ownHead;
   private ArchiveEvidence archive = ArchiveEvidence.NONE;
   private List<String> revoked = List.of();
@@ -99,6 +103,7 @@ public final class Floors {
   public void giveUpBefore(Epoch next) {
     if (isNewRecovery(next)) {
       recovering = next;
+      wasWaived |= archive.state() == ArchiveEvidence.State.WAIVED;
       changed = true;
       review();
     }
@@ -159,6 +164,7 @@ public final class Floors {
           .heads()
           .forEach(head -> add(Floor.of(head, Floor.ARCHIVE, ""), HashCheck.UNKNOWN, now));
     }
+    wasWaived = recovering != null && (wasWaived || latest.state() == ArchiveEvidence.State.WAIVED);
     boolean tidy = now - tidiedAt >= timing.patience();
     if (tidy) {
       tidiedAt = now;
@@ -335,7 +341,22 @@ public final class Floors {
 
   /** Whether the member must neither serve, vote, replicate nor truncate. */
   public boolean halts() {
-    return forked || archive.state() == ArchiveEvidence.State.TAKEN_OVER;
+    return forked || archive.state() == ArchiveEvidence.State.TAKEN_OVER || dropped() != null;
+  }
+
+  /** Whether a break that is made now may give up archived commits that nobody has seen. */
+  public boolean isBlind() {
+    return wasWaived
+        || archive.state() == ArchiveEvidence.State.WAIVED
+        || archive.state() == ArchiveEvidence.State.NOT_REACHED;
+  }
+
+  /** Such a commit, once the archive has shown it. It halts the member until the next recovery. */
+  public @Nullable TxId dropped() {
+    ArchiveEvidence.Dropped dropped = archive.dropped();
+    return dropped != null && recovering == null && dropped.breakTerm() == log.terms().breakTerm()
+        ? dropped.id()
+        : null;
   }
 
   /** Whether a recovery has chosen one side of a fork, and has yet to commit its break here. */

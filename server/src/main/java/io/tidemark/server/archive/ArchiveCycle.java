@@ -7,7 +7,11 @@ import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.Missing;
 import io.tidemark.consensus.history.Stop;
 import io.tidemark.log.Ancestry;
+import io.tidemark.log.BreakEntry;
+import io.tidemark.log.DamagedLogException;
+import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.TrimmedException;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
@@ -25,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's duty cycle on the archive. It finds out whether it may write there, and then stores
@@ -123,10 +128,15 @@ public final class ArchiveCycle {
           || terms.lastTerm() <= Math.max(terms.incarnation().term(), archive.incarnation())) {
         return STARTING_PAUSE;
       }
-      if (!look(self(ancestry, replicaStatus), before)) {
+      TermHistory committed = terms.truncateAfter(replicaStatus.committed().seqno());
+      Optional<LogEntry> recovery = unfollowedBreakIn(committed);
+      TermHistory blind = recovery.filter(BreakEntry::isBlind).map(_ -> committed).orElse(null);
+      if (!look(self(ancestry, replicaStatus), before, blind) || watch.dropped().isPresent()) {
         return BUSY_PAUSE;
       }
-      if (watch.allows(Use.WRITES) && replicaStatus.serving() && followRecovery(replicaStatus)) {
+      if (watch.allows(Use.WRITES)
+          && replicaStatus.serving()
+          && followRecovery(replicaStatus, recovery)) {
         return Duration.ZERO;
       }
       if (!watch.allows(Use.WRITES) || !isInItsPart() || lackedEnd().isPresent()) {
@@ -157,12 +167,13 @@ public final class ArchiveCycle {
   }
 
   /** False while a founder may be about to begin the archive, whose absence is then no fault. */
-  private boolean look(ArchiveAccess.Self self, TxId checked) throws IOException {
+  private boolean look(ArchiveAccess.Self self, TxId checked, @Nullable TermHistory blind)
+      throws IOException {
     if (firstLookNanos.isEmpty()) {
       firstLookNanos = OptionalLong.of(host.nowNanos());
     }
     try {
-      watch.look(self, checked, host.replicaStatus().leader() == null);
+      watch.look(self, checked, host.replicaStatus().leader() == null, blind);
       return true;
     } catch (AbsentArchiveException e) {
       if (archive.incarnation() > 0
@@ -174,8 +185,28 @@ public final class ArchiveCycle {
     }
   }
 
-  /** Goes on in the part of a recovery that has been committed, and says whether it has. */
-  private boolean followRecovery(ReplicaStatus replicaStatus) throws IOException {
+  /** The entry that began the last recovery, if the disk has it and this node has not gone on. */
+  private Optional<LogEntry> unfollowedBreakIn(TermHistory committed) {
+    long term = committed.recoveryTerm();
+    if (term <= Math.max(writer.part.incarnation(), committed.incarnation().term())) {
+      return Optional.empty();
+    }
+    try {
+      return log.read(committed.firstSeqnoAfter(term - 1).orElseThrow() - 1, 0).stream()
+          .filter(entry -> entry.term() == term)
+          .findFirst();
+    } catch (TrimmedException | DamagedLogException _) {
+      return Optional.empty();
+    }
+  }
+
+  /**
+   * Goes on in the part of a recovery that has been committed, and says whether it has.
+   *
+   * @param recovery the entry that began the last one, as the look has judged it
+   */
+  private boolean followRecovery(ReplicaStatus replicaStatus, Optional<LogEntry> recovery)
+      throws IOException {
     long term = partFor(replicaStatus);
     if (isInItsPart() || missedRecovery().isPresent()) {
       return false;
@@ -186,8 +217,7 @@ public final class ArchiveCycle {
     }
     TermHistory terms = replicaStatus.terms();
     long cut = terms.firstSeqnoAfter(term - 1).orElseThrow() - 1;
-    if (cut >= log.base().seqno()
-        && log.read(cut, 0).stream().noneMatch(entry -> entry.term() == term)) {
+    if (cut >= log.base().seqno() && recovery.isEmpty()) {
       return false; // The disk may still hold what was given up.
     }
     Epochs epochs = watch.epochs();
@@ -236,6 +266,11 @@ public final class ArchiveCycle {
   /** See {@link ArchiveService#evidence}. */
   public ArchiveEvidence evidence() {
     return watch.evidence();
+  }
+
+  /** Lets a roll call end without the archive, until it is next reached. False if it is reached. */
+  public boolean waive() {
+    return watch.waive();
   }
 
   /** The log after this sequence number must not leave the disk. */

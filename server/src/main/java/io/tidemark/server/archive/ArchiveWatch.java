@@ -5,6 +5,7 @@ import io.tidemark.consensus.history.ArchiveEvidence;
 import io.tidemark.consensus.history.ArchiveEvidence.State;
 import io.tidemark.log.FileEnvelope;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.meta.MetaFile;
 import io.tidemark.log.meta.Stored;
@@ -109,8 +110,11 @@ final class ArchiveWatch {
    *
    * @param checked how far this node has compared the archive with its log
    * @param isLeaderless whether a roll call or a recovery may be about to go by this look
+   * @param blind the node's committed history, if its last recovery was made without the archive
    */
-  void look(ArchiveAccess.Self self, TxId checked, boolean isLeaderless) throws IOException {
+  void look(
+      ArchiveAccess.Self self, TxId checked, boolean isLeaderless, @Nullable TermHistory blind)
+      throws IOException {
     if (isStoppedElsewhere) {
       return;
     }
@@ -124,7 +128,7 @@ final class ArchiveWatch {
       isDeclaredReal = decision.use() == Use.WRITES && access.isDeclaredReal();
       ArchiveEvidence found =
           switch (decision.use()) {
-            case WRITES -> heads(checked, isLeaderless);
+            case WRITES -> heads(checked, isLeaderless, blind);
             case READS -> without(State.NONE, decision.reason());
             case STOPS -> without(State.TAKEN_OVER, decision.reason());
           };
@@ -222,7 +226,7 @@ final class ArchiveWatch {
   }
 
   /** A writer may have stopped before a chunk's head, so heads do only while there is a leader. */
-  private ArchiveEvidence heads(TxId checked, boolean isLeaderless) throws IOException {
+  private ArchiveEvidence heads(TxId checked, boolean isLeaderless, @Nullable TermHistory blind) throws IOException {
     Optional<HalfMove> half = halfMove();
     if (half.isPresent()) {
       throw half.get().refusal();
@@ -240,7 +244,22 @@ final class ArchiveWatch {
             .map(archive::headAt)
             .distinct()
             .toList(),
-        "");
+        "",
+        blind == null ? null : droppedBy(blind));
+  }
+
+  /** Once the archive has recorded a recovery, its end is that of the recovery's own part. */
+  private ArchiveEvidence.@Nullable Dropped droppedBy(TermHistory kept) {
+    long term = kept.recoveryTerm();
+    return end.filter(last -> last.id().term() < term && epochs.thatBegan(term).isEmpty())
+        .filter(last -> !ArchivedLog.agreeAt(last.seqno(), kept, last.terms()))
+        .map(last -> new ArchiveEvidence.Dropped(last.id(), term))
+        .orElse(null);
+  }
+
+  /** The archived commit that the latest look found to have been dropped unseen, if any. */
+  Optional<TxId> dropped() {
+    return Optional.ofNullable(latest.evidence.dropped()).map(ArchiveEvidence.Dropped::id);
   }
 
   private void publish(@Nullable Use use, ArchiveEvidence found) {

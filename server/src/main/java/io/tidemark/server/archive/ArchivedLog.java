@@ -220,7 +220,7 @@ final class ArchivedLog {
   }
 
   /** Whether two histories have the same election's entry at a sequence number. */
-  private static boolean agreeAt(long seqno, TermHistory one, TermHistory other) {
+  static boolean agreeAt(long seqno, TermHistory one, TermHistory other) {
     long term = one.termAt(seqno);
     return other.termAt(seqno) == term && !one.isOtherElection(term, other.hashOf(term));
   }

@@ -512,7 +512,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
 
   @Override
   public String waive() {
-    if (!watch.waive()) {
+    if (!cycle.waive()) {
       return config.name() + " does not wait for the archive";
     }
     LOG.warn("An administrator has let this node go on without the archive");
@@ -633,9 +633,12 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
                     .map("the archive is ahead: it holds %s, which this cluster lacks"::formatted));
   }
 
-  /** What a recovery gave up does not count: the archive is about to follow that recovery. */
+  /** What a recovery gave up knowingly does not count: the archive is about to follow that. */
   private Optional<TxId> lackedCommit() {
-    return cycle.aheadBy().filter(id -> id.term() >= replicaStatus().terms().recoveryTerm());
+    return cycle
+        .aheadBy()
+        .filter(id -> id.term() >= replicaStatus().terms().recoveryTerm())
+        .or(watch::dropped);
   }
 
   @Override

@@ -234,7 +234,7 @@ class ArchiveAccessTest {
 
     for (int chunk = 0; chunk < 2; chunk++) {
       TxId last = archived(cluster);
-      watch.look(FOUNDED, TxId.ZERO, false);
+      watch.look(FOUNDED, TxId.ZERO, false, null);
       assertThat(watch.evidence().heads()).map(Head::id).containsExactly(last);
     }
 
@@ -253,7 +253,7 @@ class ArchiveAccessTest {
     cluster.signer = new HeadSigner("n0", () -> tls);
     var _ = archived(cluster);
     ArchiveWatch watch = watch(archive);
-    watch.look(FOUNDED, TxId.ZERO, false);
+    watch.look(FOUNDED, TxId.ZERO, false, null);
 
     ChunkHead stored = ChunkHead.newest(archive, ChunkHead.Listed::byWriter).orElseThrow();
 
@@ -270,7 +270,7 @@ class ArchiveAccessTest {
     failALook(watch);
     assertThat(watch.evidence().state()).isEqualTo(State.WAIVED);
 
-    watch.look(FOUNDED, TxId.ZERO, false);
+    watch.look(FOUNDED, TxId.ZERO, false, null);
     assertThat(watch.waive()).isFalse();
     failALook(watch);
     assertThat(watch.evidence().state()).isEqualTo(State.NOT_REACHED);
@@ -281,7 +281,7 @@ class ArchiveAccessTest {
     found();
     Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
     ArchiveWatch watch = watch(archive);
-    watch.look(FOUNDED, TxId.ZERO, false);
+    watch.look(FOUNDED, TxId.ZERO, false, null);
 
     failALook(watch);
     assertThat(watch.waive()).isFalse();
@@ -292,7 +292,7 @@ class ArchiveAccessTest {
   void aTakeOverOutlastsARestartWithoutTheArchiveUntilItIsUndone() throws IOException {
     found();
     Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
-    watch(archive).look(FOUNDED, TxId.ZERO, false);
+    watch(archive).look(FOUNDED, TxId.ZERO, false, null);
 
     ArchiveWatch restarted = watch(archive);
     failALook(restarted);
@@ -301,7 +301,7 @@ class ArchiveAccessTest {
     assertThat(restarted.evidence().detail()).contains("restored through " + CUT);
 
     store.names("-takeover-").forEach(store.objects::remove);
-    restarted.look(FOUNDED, TxId.ZERO, false);
+    restarted.look(FOUNDED, TxId.ZERO, false, null);
     assertThat(restarted.evidence().state()).isEqualTo(State.REACHED);
     assertThat(watch(archive).evidence().state()).isEqualTo(State.NOT_REACHED);
   }
@@ -312,10 +312,10 @@ class ArchiveAccessTest {
     var stale = new FaultyStore(random);
     stale.objects.putAll(store.objects);
     Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
-    watch(archive).look(FOUNDED, TxId.ZERO, false);
+    watch(archive).look(FOUNDED, TxId.ZERO, false, null);
 
     ArchiveWatch restarted = watch(new Archive(stale, archive.key(), "c", 0), "s3://stale");
-    restarted.look(FOUNDED, TxId.ZERO, false);
+    restarted.look(FOUNDED, TxId.ZERO, false, null);
 
     assertThat(restarted.evidence().state()).isEqualTo(State.TAKEN_OVER);
     assertThat(restarted.evidence().detail()).contains("recorded in s3://place");
@@ -343,7 +343,7 @@ class ArchiveAccessTest {
     ArchiveWatch watch = watch(archive);
     watch.dismiss("taken over");
     assertThat(watch.evidence().state()).isEqualTo(State.TAKEN_OVER);
-    watch.look(FOUNDED, TxId.ZERO, false);
+    watch.look(FOUNDED, TxId.ZERO, false, null);
     assertThat(watch(archive).evidence().state()).isEqualTo(State.TAKEN_OVER);
 
     nanos += Duration.ofMinutes(1).toNanos();
@@ -352,16 +352,16 @@ class ArchiveAccessTest {
 
     // The take-over may be recorded in a mirror only.
     for (ArchiveWatch each : List.of(watch, watch(archive))) {
-      each.look(FOUNDED, TxId.ZERO, false);
+      each.look(FOUNDED, TxId.ZERO, false, null);
       assertThat(each.evidence().state()).isEqualTo(State.TAKEN_OVER);
     }
 
     Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
-    watch.look(FOUNDED, TxId.ZERO, false);
+    watch.look(FOUNDED, TxId.ZERO, false, null);
     for (var record : ArchiveIdentity.read(archive).all(ArchiveIdentity.Kind.TAKEOVER)) {
       record.deleteFrom(archive);
     }
-    watch.look(FOUNDED, TxId.ZERO, false);
+    watch.look(FOUNDED, TxId.ZERO, false, null);
     assertThat(watch.evidence().state()).isEqualTo(State.REACHED);
   }
 
@@ -370,7 +370,7 @@ class ArchiveAccessTest {
   void aReplacedParentThatIsCutOffFromEverythingGoesOn() throws IOException {
     found();
     ArchiveWatch watch = watch(archive);
-    watch.look(FOUNDED, TxId.ZERO, false);
+    watch.look(FOUNDED, TxId.ZERO, false, null);
     Succession.of(successors).takeOver(RESTORED_AT, CUT, RESTORED_AT);
 
     nanos += Duration.ofHours(1).toNanos();
@@ -417,7 +417,7 @@ class ArchiveAccessTest {
   void aLongOutageWithoutATakeOverStopsNobody() throws IOException {
     found();
     ArchiveWatch watch = watch(archive);
-    watch.look(FOUNDED, TxId.ZERO, false);
+    watch.look(FOUNDED, TxId.ZERO, false, null);
 
     nanos += Duration.ofHours(1).toNanos();
     failALook(watch);
@@ -427,7 +427,7 @@ class ArchiveAccessTest {
 
   private void failALook(ArchiveWatch watch) {
     store.faults = 1;
-    assertThatThrownBy(() -> watch.look(FOUNDED, TxId.ZERO, false)).hasMessage("it is down");
+    assertThatThrownBy(() -> watch.look(FOUNDED, TxId.ZERO, false, null)).hasMessage("it is down");
     store.faults = 0;
   }
 

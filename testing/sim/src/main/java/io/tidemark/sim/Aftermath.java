@@ -124,7 +124,6 @@ final class Aftermath {
   }
 
   private void recover(List<Signed> proved, boolean mustKeepAll) {
-    boolean expectsLoss = mostDisksAreLost();
     world.tally().count(branches.hasForked() ? "recover after a fork" : "recover after a loss");
     var operator = new Recoverer(cluster);
     operator.recover(plan -> contract.wasListed(plan.tail()));
@@ -137,7 +136,7 @@ final class Aftermath {
 
     List<TxId> lost = lostOf(proved);
     for (TxId id : lost) {
-      boolean isAccepted = operator.wasToldOf(id) && (expectsLoss || operator.hasNamed(id));
+      boolean isAccepted = operator.wasToldOf(id) && operator.hasNamed(id);
       Violation.unless(isAccepted, Rule.SILENT_LOSS, "recover loses", id, "unasked");
       Violation.unless(
           !mustKeepAll, Rule.COMMITTED_FOR_GOOD, "recover passes over a disk with", id);

@@ -100,8 +100,9 @@ class LossyRecoverTest {
     assertThat(s.status(s.leader(), id).answer()).isEqualTo(TxStatus.INVALID);
 
     Machine signer = s.leader();
-    s.reconnect(first, s.commitAndSign(signer), signer);
-    assertThat(recoverFrom(first).finalStatus(id)).isNotEqualTo(TxStatus.COMMITTED);
+    Head head = s.commitAndSign(signer);
+    s.reconnect(first, head, signer);
+    assertThat(recoverFrom(first, head.id()).finalStatus(id)).isNotEqualTo(TxStatus.COMMITTED);
     assertThat(plans.getFirst().tail().keptSeqno()).isEqualTo(id.seqno() - 1);
   }
 
@@ -152,7 +153,7 @@ class LossyRecoverTest {
     }
     s.reconnect(rival, head, signer);
 
-    assertThat(recoverFrom(rival).finalStatus(id)).isNotEqualTo(TxStatus.INVALID);
+    assertThat(recoverFrom(rival, head.id()).finalStatus(id)).isNotEqualTo(TxStatus.INVALID);
 
     RecoveryPlan.Tail tail = plans.getFirst().tail();
     assertThat(plans.getFirst().lost()).extracting(Missing::id).contains(head.id());
@@ -306,20 +307,20 @@ class LossyRecoverTest {
     return id;
   }
 
-  private ReplicaStatus recoverFrom(Machine survivor) {
+  private ReplicaStatus recoverFrom(Machine survivor, TxId... lost) {
     s.cluster.machines().forEach(s.cluster.contract()::ignore); // It allows no loss.
     s.allBut(survivor).forEach(Machine::wipe);
     s.cluster.machines().forEach(Machine::powerOff);
     loseWhatIsOnItsWay();
     s.cluster.heal(s.cluster.machines());
-    recover(s.cluster.machines());
+    recover(s.cluster.machines(), lost);
     return s.leader().running().replicaStatus();
   }
 
-  private void recover(List<Machine> named) {
+  private void recover(List<Machine> named, TxId... lost) {
     for (Machine machine : named) {
       s.run(ofSeconds(2));
-      s.recover(machine, named).ifPresent(plans::add);
+      s.recover(machine, named, lost).ifPresent(plans::add);
     }
   }
 

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message;
 import java.time.Duration;
 import java.util.List;
@@ -57,10 +58,11 @@ class ShrunkClusterTest {
   @Test
   void aLoneVoterWithAnEmptyFolderWaitsAndRecoverNamesTheRisk() {
     removeBothUnheard();
+    TxId last = a.running().replicaStatus().committed();
     a.toTheDataOnly(Machine::wipe);
 
     assertThatItWaits();
-    assertThat(s.recover(a, List.of(a, b)).orElseThrow().mayLoseCommits()).isTrue();
+    assertThat(s.recover(a, List.of(a, b), last).orElseThrow().mayLoseCommits()).isTrue();
   }
 
   @Test
