@@ -10,10 +10,7 @@ import io.tidemark.admin.Nodes;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.cli.user.RecoverCommand;
 import io.tidemark.wire.v1.Replica;
-import io.tidemark.api.TxId;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -61,13 +58,6 @@ public final class FailoverCommand implements Callable<Integer> {
   boolean acceptRisk;
 
   @Option(
-      names = "--give-up",
-      split = ",",
-      paramLabel = "TXID",
-      description = "Lose the proved commits through these IDs, which a refusal lists.")
-  List<String> giveUp = new ArrayList<>();
-
-  @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
       description = "For nodes to start, and to catch up. Default: ${DEFAULT-VALUE}.")
@@ -86,7 +76,7 @@ public final class FailoverCommand implements Callable<Integer> {
     if (!acceptRisk) {
       throw new IllegalArgumentException(RecoverCommand.RISK + " Add --accept-risk to go on.");
     }
-    new StandIns(folder, admin, Duration.ofSeconds(seconds)).recoverWith(region, standIns, giveUp.stream().map(TxId::parse).toList());
+    new StandIns(folder, admin, Duration.ofSeconds(seconds)).recoverWith(region, standIns);
     Unfinished.after("the cluster is recovered", this::moveVotes);
     System.out.println(
         "Only administrators may be served so far. Check 'tidemark scan sys.revoked', and then run 'tidemark cert confirm-revocations'.");

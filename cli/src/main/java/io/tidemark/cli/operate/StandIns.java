@@ -13,11 +13,10 @@ import io.tidemark.cli.user.FolderOption;
 import io.tidemark.log.Membership;
 import io.tidemark.server.config.NodeConfig.Member;
 import io.tidemark.server.placement.AddressBook;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.Replica;
-import io.tidemark.api.TxId;
-import io.tidemark.wire.Wire;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,12 +38,8 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
   /** Nodes that have just started refuse a recovery until they have heard from each other. */
   private static final Duration MEETING = Duration.ofSeconds(60);
 
-  /**
-   * Takes each lost voter's name to its stand-in's host.
-   *
-   * @param lost the proved commits that the operator gives up
-   */
-  void recoverWith(String region, Map<String, String> hosts, List<TxId> lost) throws IOException {
+  /** Takes each lost voter's name to its stand-in's host. */
+  void recoverWith(String region, Map<String, String> hosts) throws IOException {
     List<Member> members = new ArrayList<>();
     hosts.forEach((name, host) -> members.add(Hosts.member(name, region, host)));
     Set<String> named = prepareFolder(members);
@@ -68,7 +63,6 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
             RecoverRequest.newBuilder()
                 .setAcceptRisk(true)
                 .addAllNodes(named)
-                .addAllGiveUp(lost.stream().map(Wire::version).toList())
                 .addAllRevoked(ClusterFolder.revokedIn(folder.path()));
         ofLostMachines.forEach(entry -> request.addRevoked(entry.identity().serial()));
         named.forEach(node -> vouchFor(node, request.build(), nodes));
@@ -173,8 +167,7 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
                 node + ": " + nodes.stub(node, MEETING).recover(request).getMessage());
             return true;
           } catch (StatusRuntimeException refusal) {
-            if (System.nanoTime() - deadline > 0
-                || String.valueOf(refusal.getMessage()).contains("--give-up")) {
+            if (System.nanoTime() - deadline > 0) {
               throw refusal;
             }
             return false;

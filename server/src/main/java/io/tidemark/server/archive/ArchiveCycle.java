@@ -19,6 +19,7 @@ import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.ArchiveAccess.Use;
 import io.tidemark.server.archive.Epochs.Recovery;
 import io.tidemark.server.config.ArchiveConfig;
+import io.tidemark.server.transfer.UnarchivedLog;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -51,7 +52,7 @@ public final class ArchiveCycle {
   private final ArchiveWatch watch;
   private final ArchiveConfig settings;
   private final Disk notes;
-  private final LogReader log;
+  private final CarriedLog log;
   private final Executor helpers;
   private final Supplier<RoundSize> rounds;
   private final Set<String> savedRevocations = new HashSet<>();
@@ -89,7 +90,7 @@ public final class ArchiveCycle {
     watch = new ArchiveWatch(archive, settings.url(), access, notes, host::nowNanos);
     this.settings = settings;
     this.notes = notes;
-    this.log = log;
+    this.log = new CarriedLog(log, notes, this::logNeededAfter);
     this.helpers = helpers;
     writer = writerOf(archive.incarnation(), TxId.ZERO);
   }
@@ -162,6 +163,7 @@ public final class ArchiveCycle {
     } finally {
       if (!archiver.progress().through().equals(before)) {
         current.bookmark.write(archiver.progress().through());
+        log.dropThrough(archiver.progress().through().seqno());
       }
     }
   }
@@ -276,6 +278,11 @@ public final class ArchiveCycle {
   /** The log after this sequence number must not leave the disk. */
   public long logNeededAfter() {
     return watch.allows(Use.READS) ? Long.MAX_VALUE : writer.archiver.progress().through().seqno();
+  }
+
+  /** What the node gives and takes with a copy of the state. */
+  public UnarchivedLog unarchivedLog() {
+    return log;
   }
 
   /** A restore from the archive can reach this sequence number. */

@@ -15,6 +15,7 @@ import io.tidemark.store.Snapshot;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.posting.RetiredReader;
 import io.tidemark.wire.v1.ArchiveStatus;
+import io.tidemark.server.transfer.UnarchivedLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +53,11 @@ public interface ArchiveService extends AutoCloseable {
 
   /** The log after this sequence number must not leave the disk. Call it every second or so. */
   long logNeededAfter();
+
+  /** What the node gives and takes with a copy of the state. */
+  default UnarchivedLog unarchivedLog() {
+    return UnarchivedLog.NONE;
+  }
 
   /**
    * How far the record after a sequence number may leave the nodes: a restore can reach that point,

@@ -43,6 +43,7 @@ import io.tidemark.store.posting.RetiredReader;
 import io.tidemark.store.posting.RetiredRuns;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.ArchiveStatus;
+import io.tidemark.server.transfer.UnarchivedLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -493,6 +494,11 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
           replicaStatus().committed().seqno(), through, config.data().toFile().getUsableSpace());
     }
     return through;
+  }
+
+  @Override
+  public UnarchivedLog unarchivedLog() {
+    return cycle.unarchivedLog();
   }
 
   @Override

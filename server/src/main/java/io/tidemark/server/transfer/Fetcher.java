@@ -54,6 +54,7 @@ final class Fetcher {
   private final Folders folders;
   private final Neighbours neighbours;
   private final CatchUp catchUp;
+  private final UnarchivedLog unarchived;
   private final BooleanSupplier isAnyPeerAway;
 
   /** Failures since each source last delivered a chunk. */
@@ -80,7 +81,8 @@ final class Fetcher {
 
   private volatile boolean hasTriedOptionalCopy;
 
-  Fetcher(Folders folders, Neighbours neighbours, CatchUp catchUp, BooleanSupplier isAnyPeerAway) {
+  Fetcher(Folders folders, Neighbours neighbours, CatchUp catchUp, UnarchivedLog unarchived, BooleanSupplier isAnyPeerAway) {
+    this.unarchived = unarchived;
     this.isAnyPeerAway = isAnyPeerAway;
     this.catchUp = catchUp;
     this.folders = folders;
@@ -338,6 +340,7 @@ final class Fetcher {
     if (copy != null) {
       copy.onInstall();
     }
+    takeUnarchivedLog(source, position);
 
     var _ = neighbours.ask(source, new TransferCall.Done());
     // An install may wait for a stalled disk for longer than a hold lasts.
@@ -355,6 +358,20 @@ final class Fetcher {
     }
     // Not after an interrupt, when the engine may still be taking the folder.
     noteInstalled(position);
+  }
+
+  /** It comes after the state, since the archive has mostly taken all of it by then. */
+  private void takeUnarchivedLog(String source, LogPosition position) throws IOException {
+    OptionalCopy copy = optional;
+    var hold =
+        new TransferCall.Hold(
+            copy == null ? position.seqno() : copy.holdOn(source, position.seqno()));
+    Thread holder = Thread.startVirtualThread(() -> holdUntilInterrupted(position.seqno()));
+    try {
+      unarchived.take(neighbours.unarchivedLogOf(source, hold), position);
+    } finally {
+      holder.interrupt();
+    }
   }
 
   /** Checking a long record takes longer than a hold lasts. */

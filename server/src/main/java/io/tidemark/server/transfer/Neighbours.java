@@ -8,6 +8,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.CallFailedException;
 import io.tidemark.server.peer.Calls;
 import io.tidemark.store.engine.rocks.recordformat.FileBytes;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +61,20 @@ final class Neighbours {
     return (offset, length) ->
         Futures.getChecked(
             ask(peer, new TransferCall.RecordBytes(seqno, offset, length)), IOException.class);
+  }
+
+  /** The log that a peer has and the archive lacks. */
+  UnarchivedLog.Source unarchivedLogOf(String peer, TransferCall.Hold hold) {
+    return (after, through) -> {
+      var piece = new ByteArrayOutputStream();
+      byte[] part;
+      do {
+        var request = new TransferCall.Unarchived(hold, after, through, piece.size());
+        part = Futures.getChecked(ask(peer, request), IOException.class);
+        piece.writeBytes(part);
+      } while (part.length == TransferCall.Unarchived.MOST_BYTES);
+      return piece.toByteArray();
+    };
   }
 
   /** Asks everyone to keep the log after {@code seqno}, since any of them may lead by then. */

@@ -41,6 +41,15 @@ sealed interface TransferCall {
   /** The reply is some bytes of the record's file that follows a sequence number, if any. */
   record RecordBytes(long after, long offset, int length) implements TransferCall {}
 
+  /**
+   * The reply is the bytes from an offset of the next {@linkplain UnarchivedLog#piece piece of the
+   * log} that the archive lacks. It travels beside a hold, which release 0.5.0 answers with nothing.
+   */
+  record Unarchived(Hold hold, long after, long through, int offset) implements TransferCall {
+    /** A shorter reply is the piece's last. */
+    static final int MOST_BYTES = 8 << 20;
+  }
+
   default byte[] encode() {
     var out = TransferRequest.newBuilder();
     switch (this) {
@@ -53,6 +62,12 @@ sealed interface TransferCall {
       case Doubt(int file) -> out.setDoubt(file);
       case RecordBytes(long after, long offset, int length) ->
           out.getRecordBytesBuilder().setAfter(after).setOffset(offset).setLength(length);
+      case Unarchived(Hold(long seqno), long after, long through, int offset) ->
+          out.setHold(seqno)
+              .getUnarchivedBuilder()
+              .setAfter(after)
+              .setThrough(through)
+              .setOffset(offset);
       case Done() -> out.setDone(true);
       case Survey() -> out.setSurvey(true);
       case Salvage(DamagedState.Wanted(Bytes from, long after, long through)) ->
@@ -66,6 +81,11 @@ sealed interface TransferCall {
     var read = in.getRead();
     var rows = in.getSalvage();
     var part = in.getRecordBytes();
+    if (in.hasUnarchived()) {
+      var log = in.getUnarchived();
+      return new Unarchived(
+          new Hold(in.getHold()), log.getAfter(), log.getThrough(), log.getOffset());
+    }
     return switch (in.getKindCase()) {
       case POSITION -> new Position();
       case LOG_POSITION -> new InLog(in.getLogPosition());

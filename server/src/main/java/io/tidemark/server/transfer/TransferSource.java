@@ -10,6 +10,7 @@ import io.tidemark.store.engine.rocks.UnusableState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class TransferSource {
   private final RocksEngine engine;
   private final DamagedState damagedState;
   private final LogReader log;
+  private final UnarchivedLog unarchived;
   private final Pacer pacer;
   private final Map<String, Hold> holds = new ConcurrentHashMap<>();
   private final Map<String, Checkpoint> offered = new ConcurrentHashMap<>();
@@ -49,7 +51,8 @@ final class TransferSource {
   private volatile boolean committing;
 
   TransferSource(
-      Folders folders, RocksEngine engine, DamagedState damagedState, LogReader log, Pacer pacer) {
+      Folders folders, RocksEngine engine, DamagedState damagedState, LogReader log, UnarchivedLog unarchived, Pacer pacer) {
+    this.unarchived = unarchived;
     this.damagedState = damagedState;
     this.folders = folders;
 
@@ -99,6 +102,13 @@ final class TransferSource {
           PeerDamagedState.answer(damagedState, wanted);
       case TransferCall.RecordBytes(long after, long offset, int length) ->
           engine.recordFileAfter(after).read(offset, Math.clamp(length, 0, MOST_RECORD_BYTES));
+      case TransferCall.Unarchived(var hold, long after, long through, int offset) -> {
+        hold(peer, hold.seqno());
+        byte[] piece = unarchived.piece(after, through);
+        int from = Math.clamp(offset, 0, piece.length);
+        int bytes = Math.min(piece.length - from, TransferCall.Unarchived.MOST_BYTES);
+        yield Arrays.copyOfRange(piece, from, from + bytes);
+      }
       case TransferCall.Done() -> {
         discard(offered.remove(peer));
         yield new byte[0];

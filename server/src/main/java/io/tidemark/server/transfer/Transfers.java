@@ -129,7 +129,8 @@ public final class Transfers implements AutoCloseable {
       Peers peers,
       RocksEngine engine,
       @Nullable UnusableState unusable,
-      LogReader log) {
+      LogReader log,
+      UnarchivedLog unarchived) {
     this.unusable = unusable;
     DamagedState damagedState = unusable != null ? unusable : engine.damagedState();
     var folders = new Folders(config.get().data());
@@ -139,6 +140,7 @@ public final class Transfers implements AutoCloseable {
             engine,
             damagedState,
             log,
+            unarchived,
             new Pacer(
                 TransferSource.BYTES_PER_SECOND, Chunk.MAX_DATA_BYTES, Duration.ofMinutes(1)));
     var calls = peers.openCalls(Topic.TRANSFER, this::serve);
@@ -150,6 +152,7 @@ public final class Transfers implements AutoCloseable {
             folders,
             neighbours,
             catchUp,
+            unarchived,
             () ->
                 !neighbours.names().stream().allMatch(name -> peers.isConnected(name, Lane.CALLS)));
     repairDriver = new RangeRepairDriver(folders, neighbours, damagedState, log);

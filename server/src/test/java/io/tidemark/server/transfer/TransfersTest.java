@@ -4,6 +4,10 @@ import static io.tidemark.server.peer.TestNetwork.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.api.Bytes;
+import java.util.Random;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -52,6 +56,8 @@ class TransfersTest {
   private final CompletableFuture<LogPosition> installed = new CompletableFuture<>();
   private TestNetwork network;
 
+  private final Map<String, UnarchivedLog> unarchived = new HashMap<>();
+
   @BeforeEach
   void createNetwork(@TempDir Path folder) throws IOException {
     network = new TestNetwork(folder, "e1", "w1", "w2");
@@ -81,7 +87,7 @@ class TransfersTest {
     Peers peers = connect(name);
     var transfers =
         new Transfers(
-            () -> network.config(name), peers, machine.engine, null, machine.log.reader());
+            () -> network.config(name), peers, machine.engine, null, machine.log.reader(), unarchived.getOrDefault(name, UnarchivedLog.NONE));
     opened.push(transfers);
     return new Member(machine, peers, transfers);
   }
@@ -129,6 +135,38 @@ class TransfersTest {
     assertThat(InstalledPosition.read(behind.machine.data.path())).contains(installed.join());
     assertThat(leader.sentBytes()).isLessThan(10_000);
     assertThat(leader.transfers.logNeededAfter()).isLessThanOrEqualTo(35);
+  }
+
+  @Test
+  void theLogThatTheArchiveLacksArrivesBeforeTheStateIsInstalled() throws IOException {
+    byte[] piece = new byte[2 * TransferCall.Unarchived.MOST_BYTES + 5];
+    new Random(1).nextBytes(piece);
+    var taken = new CompletableFuture<byte[]>();
+    var log =
+        new UnarchivedLog() {
+          @Override
+          public byte[] piece(long after, long through) {
+            return after == 7 && through == 20 ? piece : new byte[0];
+          }
+
+          @Override
+          public void take(Source source, LogPosition position) throws IOException {
+            taken.complete(source.piece(7, position.seqno()));
+          }
+        };
+    unarchived.putAll(Map.of("e1", log, "w2", log));
+    start("e1", machine("e1").commit(2, 20));
+    Member behind = startBehind("e1");
+
+    catchUp(
+        behind,
+        20,
+        (folder, position) -> {
+          assertThat(taken).isDone();
+          into(behind).install(folder, position);
+        });
+
+    assertThat(Bytes.wrap(taken.join())).isEqualTo(Bytes.wrap(piece));
   }
 
   @Test
@@ -744,6 +782,7 @@ class TransfersTest {
         machine.engine,
         machine.engine.damagedState(),
         machine.log.reader(),
+        UnarchivedLog.NONE,
         new Pacer(1L << 40, 0, Duration.ZERO));
   }
 }

@@ -54,7 +54,7 @@ final class NodeArchive implements Archiver.Host {
             storage.reader(),
             this,
             Runnable::run);
-    storage.keepLogAfter(cycle::logNeededAfter);
+    storage.keepLogAfter(cycle::logNeededAfter, cycle.unarchivedLog());
     pause();
   }
 

@@ -26,6 +26,9 @@ import io.tidemark.store.Store;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.UncheckedIOException;
+import io.tidemark.log.disk.DiskFullException;
+import io.tidemark.server.transfer.UnarchivedLog;
+import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,6 +47,7 @@ final class Storage {
   private final boolean hasState;
   private final Store store;
   private LongSupplier archivedSeqno = () -> Long.MAX_VALUE;
+  private UnarchivedLog unarchived = UnarchivedLog.NONE;
   private boolean writing;
   private boolean fetching;
   private boolean replacing;
@@ -166,7 +170,8 @@ final class Storage {
   }
 
   /** Stops all trimming at this point, as an archive does. */
-  void keepLogAfter(LongSupplier seqno) {
+  void keepLogAfter(LongSupplier seqno, UnarchivedLog log) {
+    unarchived = log;
     archivedSeqno = seqno;
   }
 
@@ -290,6 +295,12 @@ final class Storage {
       return; // Its disk still has the log from before that. A real source refuses likewise.
     }
     if (!node.replica().mayTake(position, source.machine.name().equals(followed))) {
+      return;
+    }
+    try {
+      unarchived.take(source.unarchived::piece, position);
+    } catch (IOException | DiskFullException | DamagedLogException e) {
+      world.trace(machine, "cannot take the unarchived log: " + e.getMessage());
       return;
     }
     List<TxBatch> state = source.engine().durableBatches();

@@ -1,5 +1,6 @@
 package io.tidemark.sim;
 
+import io.tidemark.server.transfer.UnarchivedLog;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
@@ -97,7 +98,7 @@ final class Archiving implements ObjectStore {
               () -> Instant.EPOCH,
               new AtOnce(Runnable::run, 3),
               this::damaged);
-      node.storage().keepLogAfter(() -> archiver.progress().through().seqno());
+      node.storage().keepLogAfter(() -> archiver.progress().through().seqno(), UnarchivedLog.NONE);
       node.later(0, this::step);
     }
 

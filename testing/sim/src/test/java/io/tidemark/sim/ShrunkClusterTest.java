@@ -58,7 +58,7 @@ class ShrunkClusterTest {
   @Test
   void aLoneVoterWithAnEmptyFolderWaitsAndRecoverNamesTheRisk() {
     removeBothUnheard();
-    TxId last = a.running().replicaStatus().committed();
+    TxId last = a.folder().engine().position();
     a.toTheDataOnly(Machine::wipe);
 
     assertThatItWaits();

@@ -27,9 +27,6 @@ class UnarchivedLogTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A replica that copies a state takes none of the log that the archive lacks",
-      failsWith = "a restore to a commit of the outage")
   void theArchiveGetsWhatItMissedThoughEveryDiskWasReplaced() {
     assertThatTheArchiveLacksNothingAfterReplacing(machines);
   }

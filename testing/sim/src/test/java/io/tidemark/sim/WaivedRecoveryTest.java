@@ -76,18 +76,20 @@ class WaivedRecoveryTest {
     TxId id = s.commit(s.leader());
     s.await(
         "it is archived",
-        () -> archiving.of(s.leader().running()).cycle().archivedSeqno() >= id.seqno());
+        () -> archiving.of(s.leader().running()).cycle().logNeededAfter() >= id.seqno());
     s.run(ofSeconds(3));
     return id;
   }
 
   private void loseTheOthers(boolean withLogbooks) {
     all.forEach(Machine::kill);
+    s.run(ofSeconds(1)); // Their last messages are lost too.
     archiving.mounts().forEach(mount -> mount.setFaults(1));
     for (Machine lost : s.allBut(survivor)) {
-      lost.toTheDataOnly(Machine::wipe);
       if (withLogbooks) {
-        lost.loseLogbook();
+        lost.wipe();
+      } else {
+        lost.toTheDataOnly(Machine::wipe);
       }
     }
     all.forEach(Machine::start);

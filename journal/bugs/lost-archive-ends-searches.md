@@ -1,0 +1,29 @@
+# After a lost archive, every search by reference failed
+
+Kind: a query that fails for good. State: fixed.
+
+## Who found it
+
+An independent tester (a model), on real nodes of release 0.5.0.
+
+## How it showed
+
+After `archive move --lost`, each search ended with `TOO_OLD` and no cursor, even for a payment that had retired into the new archive.
+
+## The cause
+
+A search skipped only what a retention had deleted, so it began at rows that were gone.
+
+## The fix
+
+`LackingRows` lets a search begin at the first rows that the archive has, and its last page says `given_up`. The record of `--lost` could not serve as that start: it names the end of the log, and rows before that retire later.
+
+A search that meets a later hole which is on record, or rows that the retention has just deleted, gets a retryable error and passes them the next time. A hole that nobody has given up stays `TOO_OLD`.
+
+## The test
+
+The two tests of searches in `UnbrokenLogTest`.
+
+## What it cost
+
+A page of retired rows takes a few more listings. Once a node's search has met a later hole, its searches begin after that hole, though the archive may have earlier rows.
