@@ -336,7 +336,7 @@ It also made 25 restores to times around a hole in the archive, and after it was
 
 | Find | Since |
 | --- | --- |
-| If every node gets an empty disk in turn while the archive is down, the archive [keeps a hole](../docs/known-issues.md#losses) and nobody is told. One node that keeps its log fills it, even after an absence. The payments sampled from the hole could still be read once they had retired | It was so for trimmed logs before, and the new copy extended it to whole ones. At `36e37747` that trial passes with whole logs |
+| If every node gets an empty disk in turn while the archive is down, the archive [keeps a hole](bugs/copy-of-state-drops-unarchived-log.md) and nobody is told. One node that keeps its log fills it, even after an absence. The payments sampled from the hole could still be read once they had retired | It was so for trimmed logs before, and the new copy extended it to whole ones. At `36e37747` that trial passes with whole logs |
 | While the archive can be read and takes no writes, a node that installs a copy reports the archive as reaching that copy. `status` prints the highest report, so it overstates the archive, though it also says `FAILING` | Open at `36e37747`. `Archiver.startOver` takes the log's base for the archive's end |
 
 An archive that can be read, and lacks under an eighth of the transactions, does not hold the new copy back. In one such trial all three nodes began a copy and one installed it, so no hole came about.
