@@ -70,6 +70,14 @@ public record MemberHistory(List<Step> steps) {
         Stream.concat(steps.stream(), Stream.of(new Step(seqno, membership))).toList());
   }
 
+  /**
+   * Whether backups and chunks of the log from here on name the format of their rows. Release 0.5.0
+   * added kinds of row without doing so, and it refuses what does.
+   */
+  public boolean namesRowFormats() {
+    return latest().filter(list -> list.protocol() >= Membership.ROW_FORMATS_PROTOCOL).isPresent();
+  }
+
   /** This history without the entries after {@code seqno}. */
   public MemberHistory truncateAfter(long seqno) {
     return changedAt() <= seqno

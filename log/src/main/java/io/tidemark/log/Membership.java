@@ -26,6 +26,9 @@ public record Membership(SortedMap<NodeId, Suffrage> members, int protocol) {
   /** The version of release 0.3.0, from which on each term has a hash. */
   public static final int HEADS_PROTOCOL = 8;
 
+  /** The version of release 0.6.0; see {@link MemberHistory#namesRowFormats}. */
+  public static final int ROW_FORMATS_PROTOCOL = 11;
+
   /** The version of release 0.5.0, the oldest that this one can share a cluster with. */
   public static final int OLDEST_PROTOCOL = 10;
 

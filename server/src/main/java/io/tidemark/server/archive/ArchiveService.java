@@ -35,13 +35,12 @@ public interface ArchiveService extends AutoCloseable {
       LogReader log,
       HeadSigner signer,
       Peers peers,
-      LongSupplier clock,
-      BooleanSupplier isOnlyRelease)
+      LongSupplier clock)
       throws IOException {
     ArchiveConfig archive = config.archive();
     return archive == null
         ? NoArchive.of(log, peers.dismissals())
-        : new LiveArchive(config, archive, engine, log, signer, peers, clock, isOnlyRelease);
+        : new LiveArchive(config, archive, engine, log, signer, peers, clock);
   }
 
   /**

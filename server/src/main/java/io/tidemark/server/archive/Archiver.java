@@ -65,9 +65,6 @@ public final class Archiver {
 
     long nowNanos();
 
-    /** Whether no node can run an earlier release than this one any more. */
-    boolean isOnlyRelease();
-
     /** The signed note for a position of the committed log; empty until the cluster keeps heads. */
     Bytes sign(LogPosition committed);
 
@@ -836,8 +833,7 @@ public final class Archiver {
     if (entries.isEmpty()) {
       return null;
     }
-    LogPosition end = log.positionAt(reached);
-    return new LogChunk(end.id(), end.hash(), end.terms(), millis, entries);
+    return LogChunk.endingAt(log.positionAt(reached), millis, entries);
   }
 
   /** The disk may lack committed entries, or still hold a deposed leader's in their place. */

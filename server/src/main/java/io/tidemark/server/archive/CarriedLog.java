@@ -149,8 +149,7 @@ final class CarriedLog implements LogReader, UnarchivedLog {
       if (entries.isEmpty()) {
         throw new IOException("this node's disk lacks the log after sequence number " + from);
       }
-      LogPosition end = positionAt(entries.getLast().lastSeqno());
-      var chunk = new LogChunk(end.id(), end.hash(), end.terms(), 0, entries);
+      var chunk = LogChunk.endingAt(positionAt(entries.getLast().lastSeqno()), 0, entries);
       return new Piece(positionAt(entries.getFirst().firstSeqno() - 1), chunk).encode();
     } catch (DamagedLogException _) {
       return new byte[0]; // The other node must be able to catch up all the same.

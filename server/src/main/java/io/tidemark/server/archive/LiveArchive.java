@@ -128,7 +128,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final LogReader log;
   private final HeadSigner signer;
   private final LongSupplier clock;
-  private final BooleanSupplier isOnlyRelease;
   private final Archive archive;
   private final ArchiveWatch watch;
   private final ArchiveHealth health;
@@ -164,15 +163,13 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
       LogReader log,
       HeadSigner signer,
       Peers peers,
-      LongSupplier clock,
-      BooleanSupplier isOnlyRelease)
+      LongSupplier clock)
       throws IOException {
     this.config = config;
     this.settings = settings;
     this.log = log;
     this.signer = signer;
     this.clock = clock;
-    this.isOnlyRelease = isOnlyRelease;
     attestor = new Attestor(signer, this::replicaStatus, List::of);
     health = new ArchiveHealth(settings.delay());
     Archive forReaders = Archive.open(settings.url(), settings.key(), config);
@@ -747,11 +744,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   @Override
   public long nowNanos() {
     return clock.getAsLong();
-  }
-
-  @Override
-  public boolean isOnlyRelease() {
-    return isOnlyRelease.getAsBoolean();
   }
 
   @Override

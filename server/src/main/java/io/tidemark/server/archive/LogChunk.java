@@ -18,17 +18,32 @@ import java.util.function.ObjIntConsumer;
  * A run of committed entries. Every node encodes the same run to the same bytes.
  *
  * <pre>
- * chunk = FORMAT, running hash, time, sized term history, entry*
+ * chunk = format, running hash, time, sized term history, entry*
  * entry = term, first seqno, count, kind, sized packed payload
  * </pre>
  *
+ * @param format raise it with each new kind of row, so that an earlier release restores none
  * @param end the last entry's ID
  * @param hash the log's running hash there
  * @param terms the term history through there
  * @param millis the latest time in any entry, or 0 if none has one
  */
-record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed> entries) {
-  private static final int FORMAT = 1;
+record LogChunk(
+    int format, TxId end, long hash, TermHistory terms, long millis, List<Packed> entries) {
+  private static final int FIRST_FORMAT = 1;
+
+  /** The same layout, with the kinds of row that releases before 0.5.0 cannot read. */
+  private static final int FORMAT = 2;
+
+  LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed> entries) {
+    this(FIRST_FORMAT, end, hash, terms, millis, entries);
+  }
+
+  /** The log itself decides the format, so that all nodes agree on it. */
+  static LogChunk endingAt(LogPosition end, long millis, List<Packed> entries) {
+    int format = end.members().namesRowFormats() ? FORMAT : FIRST_FORMAT;
+    return new LogChunk(format, end.id(), end.hash(), end.terms(), millis, entries);
+  }
 
   /** An entry that is unpacked only if somebody reads it. */
   record Packed(long term, long firstSeqno, int count, LogEntry.Kind kind, Bytes payload) {
@@ -86,7 +101,7 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
   byte[] encode(ObjIntConsumer<Packed> onEntry) {
     var history = ByteBuffer.allocate(terms.encodedBytes());
     terms.encode(history);
-    var out = new ByteWriter(bytes() + history.capacity() + 64).putNumber(FORMAT);
+    var out = new ByteWriter(bytes() + history.capacity() + 64).putNumber(format);
     out.put(Longs.toByteArray(hash), 0, Long.BYTES).putNumber(millis);
     out.putSized(history.array(), 0, history.capacity());
     for (Packed entry : entries) {
@@ -114,12 +129,15 @@ record LogChunk(TxId end, long hash, TermHistory terms, long millis, List<Packed
 
   static LogChunk decode(byte[] bytes) throws IOException {
     var in = new ByteReader(bytes);
-    Archive.requireFormat(in.getNumber(), FORMAT);
+    long format = in.getNumber();
+    if (format != FIRST_FORMAT) {
+      Archive.requireFormat(format, FORMAT);
+    }
     long hash = Longs.fromByteArray(in.getBytes(Long.BYTES));
     long millis = in.getNumber();
     TermHistory terms = TermHistory.decode(ByteBuffer.wrap(in.getBytes(in.getLength())));
     List<Packed> entries = decodeEntries(in);
     Packed last = entries.getLast();
-    return new LogChunk(new TxId(last.term(), last.lastSeqno()), hash, terms, millis, entries);
+    return new LogChunk((int) format, new TxId(last.term(), last.lastSeqno()), hash, terms, millis, entries);
   }
 }

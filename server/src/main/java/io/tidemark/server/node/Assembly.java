@@ -183,8 +183,7 @@ final class Assembly implements AutoCloseable {
                   storage.log().reader(),
                   signer,
                   peers,
-                  BootClock::nowNanos,
-                  () -> isOnlyRelease));
+                  BootClock::nowNanos));
       var core = new CoreThread(peers.loop(), onFailure);
       var unusable = storage.hasState() ? null : new UnusableState(storage.folder().enginePath());
       var transfers =

@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.log.Membership;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Row;
@@ -63,7 +64,6 @@ final class ArchivedCluster {
   final Map<TxId, Long> times = new TreeMap<>();
   boolean keepsDatesInOrder;
   boolean keepsLog;
-  boolean isOnlyRelease = true;
   @Nullable HeadSigner signer;
 
   /** The size of a row that each transaction appends to {@link #RECORD}, if any. */
@@ -188,6 +188,12 @@ final class ArchivedCluster {
     var order = new RecoveryOrder(List.of(), List.of(), List.of(), 0, wall());
     term = order.termAfter(term, terms().incarnation());
     commit(new LogEntry(term, end.seqno() + 1, 1, LogEntry.Kind.RECOVERY, new byte[0]));
+  }
+
+  /** Commits the list of members by which a cluster goes over to a protocol. */
+  void switchTo(int protocol) {
+    byte[] list = new Membership(Membership.founders(List.of("n0")).members(), protocol).encode();
+    commit(new LogEntry(term, end.seqno() + 1, 1, LogEntry.Kind.MEMBERS, list));
   }
 
   /** Lets each node run for some seconds, whatever comes of it. */
@@ -450,11 +456,6 @@ final class ArchivedCluster {
     @Override
     public int turn() {
       return turn;
-    }
-
-    @Override
-    public boolean isOnlyRelease() {
-      return isOnlyRelease;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.log.Membership;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.archive.ArchivedCluster.Node;
 import io.tidemark.store.engine.MemoryEngine;
@@ -118,6 +119,20 @@ class RoundsTest {
       cluster.settle();
       assertRestoresAll(cluster);
     }
+  }
+
+  @Test
+  void chunksKeepOutEarlierReleasesOnlyOnceNoNodeCanGoBack() throws IOException {
+    ArchivedCluster cluster = behindBy(1, archive);
+    cluster.switchTo(Membership.OLDEST_PROTOCOL);
+    cluster.settle();
+    assertThat(archive.lastChunk()).map(LogChunk::format).contains(1);
+
+    cluster.switchTo(Membership.NEWEST_PROTOCOL);
+    cluster.settle();
+
+    assertThat(archive.lastChunk()).map(LogChunk::format).contains(2);
+    assertRestoresAll(cluster);
   }
 
   private ArchivedCluster behindBy(int chunks, Archive place) {

@@ -22,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  *          frame(ROWS, row*)*, frame(END, rows, sized signed note, SHA-256)
  * </pre>
  *
- * Formats 1 and 2 have no note, and format 1 has no term history.
+ * Formats 1 and 2 have no note, and format 1 has no term history. Format 4 is laid out as 3, and
+ * keeps out the releases before 0.5.0, which cannot read all of its rows. Raise it with each new
+ * kind of row.
  */
 public final class Backup implements AutoCloseable {
   static final Bytes MAGIC = Bytes.utf8("tidemark-backup");
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
+  private static final int FORMER_FORMAT = 3;
   static final int UNSIGNED_FORMAT = 2;
   static final int ROWS = 1;
   static final int END = 2;
@@ -74,7 +77,19 @@ public final class Backup implements AutoCloseable {
    */
   public static Backup signed(
       View view, String cluster, Bytes terms, Bytes after, Function<String, Bytes> signer) {
-    var backup = new Backup(view, header(FORMAT, view, cluster, terms), signer);
+    return signed(view, cluster, terms, after, signer, true);
+  }
+
+  /** The same, or in the former format for a cluster that may yet go back to release 0.5.0. */
+  public static Backup signed(
+      View view,
+      String cluster,
+      Bytes terms,
+      Bytes after,
+      Function<String, Bytes> signer,
+      boolean isUpgraded) {
+    int format = isUpgraded ? FORMAT : FORMER_FORMAT;
+    var backup = new Backup(view, header(format, view, cluster, terms), signer);
     backup.begun = !after.isEmpty();
     backup.skippedThrough = after.isEmpty() ? null : after;
     return backup;

@@ -115,11 +115,6 @@ final class NodeArchive implements Archiver.Host {
   }
 
   @Override
-  public boolean isOnlyRelease() {
-    return true;
-  }
-
-  @Override
   public long nowNanos() {
     return node.machine().clock();
   }

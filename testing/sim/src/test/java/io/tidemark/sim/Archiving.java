@@ -132,11 +132,6 @@ final class Archiving implements ObjectStore {
     }
 
     @Override
-    public boolean isOnlyRelease() {
-      return true;
-    }
-
-    @Override
     public long nowNanos() {
       return node.machine().clock();
     }

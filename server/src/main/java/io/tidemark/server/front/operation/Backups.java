@@ -114,7 +114,16 @@ final class Backups {
         sources.replica().replicaStatus().terms().truncateAfter(view.position().seqno());
     var encoded = ByteBuffer.allocate(terms.encodedBytes());
     terms.encode(encoded);
-    return Backup.signed(view, cluster, Bytes.wrap(encoded.array()), afterKey, attestor::sign);
+    // The header is signed, so a backup that goes on later must get the same format.
+    boolean isUpgraded =
+        sources
+            .log()
+            .positionAt(sources.engine().position().seqno())
+            .members()
+            .truncateAfter(view.position().seqno())
+            .namesRowFormats();
+    return Backup.signed(
+        view, cluster, Bytes.wrap(encoded.array()), afterKey, attestor::sign, isUpgraded);
   }
 
   void end(Caller caller, Opened opened) {
