@@ -21,3 +21,7 @@ A hole is early only before the copy of the state at which the replay begins. No
 ## The test
 
 `TakeOverPastAHoleTest.aRestoreToATimeAnnouncesTheIdThatItKeepsWhereverAChunkIsMissingOrDamaged`.
+
+## A neighbour
+
+A restore also loaded a copy of the state before it met a hole in the log from which that copy's record is made. The look before the load now passes such a copy over, as the load does. `ArchivedRecordTest.aHoleInTheLogOfACopysRecordIsFoundBeforeAnythingIsLoaded` shows it.

@@ -1,7 +1,7 @@
 package io.tidemark.consensus.history;
 
-import io.tidemark.api.history.Head;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.Head;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

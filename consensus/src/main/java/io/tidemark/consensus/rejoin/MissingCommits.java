@@ -3,7 +3,6 @@ package io.tidemark.consensus.rejoin;
 import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
 import io.tidemark.consensus.history.Missing;
-import io.tidemark.consensus.message.Message.DiskState;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.log.Floor;
 import io.tidemark.log.NodeId;
@@ -84,7 +83,8 @@ public record MissingCommits(Roll roll, List<Floor> floors, @Nullable TxId dropp
       }
     }
     return Stream.concat(
-            Stream.ofNullable(dropped).map(id -> new Missing(id, List.of(Floor.ARCHIVE), List.of())),
+            Stream.ofNullable(dropped)
+                .map(id -> new Missing(id, List.of(Floor.ARCHIVE), List.of())),
             lastOfTerms.stream().map(this::locate))
         .distinct()
         .toList();

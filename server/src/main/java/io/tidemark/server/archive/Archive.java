@@ -2,7 +2,6 @@ package io.tidemark.server.archive;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Row;
-import io.tidemark.api.TxId;
 import io.tidemark.api.history.Head;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
@@ -19,7 +18,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -32,7 +30,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * One cluster's objects, encrypted, as one of its incarnations sees them. Thread-safe.

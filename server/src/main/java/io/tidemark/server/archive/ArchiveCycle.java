@@ -11,9 +11,9 @@ import io.tidemark.log.BreakEntry;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
-import io.tidemark.log.TrimmedException;
 import io.tidemark.log.LogReader;
 import io.tidemark.log.TermHistory;
+import io.tidemark.log.TrimmedException;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.server.archive.ArchiveAccess.Use;
@@ -100,8 +100,7 @@ public final class ArchiveCycle {
     Bookmark bookmark = bookmarkIn(number);
     TxId through = bookmark.read().orElse(Comparators.max(log.base(), start));
     var archiver =
-        new Archiver(
-            part, log, host, start, through, settings.delay(), helpers, rounds.get());
+        new Archiver(part, log, host, start, through, settings.delay(), helpers, rounds.get());
     return new Writer(part, archiver, bookmark);
   }
 

@@ -258,6 +258,9 @@ public final class ArchiveRestore {
   Optional<Restoration.Point> beforeAHole() throws IOException {
     long copied = newestCopySeqno();
     long whole = LogReach.ofLog(log, terms).wholeAfter(copied, lastSeqno);
+    if (whole == 0 && hasMetLostRecord) {
+      throw new IOException("the archive lacks the start of the log" + adviceOnLostRecord());
+    }
     // With no start there is no ID to advise, and the replay says so at once.
     return whole == lastSeqno || whole == 0
         ? Optional.empty()
@@ -286,7 +289,7 @@ public final class ArchiveRestore {
       for (StateCopy.Listed copy : StateCopy.list(part).reversed()) {
         if (copy.position().seqno() > newest
             && mayStartAt(part, copy.position())
-            && isInTime(copy, part)) {
+            && isOfUse(copy, part)) {
           newest = copy.position().seqno();
         }
       }
@@ -294,9 +297,26 @@ public final class ArchiveRestore {
     return newest;
   }
 
-  private boolean isInTime(StateCopy.Listed copy, Archive part) throws IOException {
-    return lastMillis == Long.MAX_VALUE
-        || copy.readIfWhole(part).filter(whole -> whole.millis() <= lastMillis).isPresent();
+  private boolean isOfUse(StateCopy.Listed listed, Archive part) throws IOException {
+    StateCopy copy = listed.readIfWhole(part).orElse(null);
+    if (copy == null || copy.millis() > lastMillis) {
+      return false;
+    }
+    for (StateCopy.Named file :
+        goesWithoutLostRecord ? List.<StateCopy.Named>of() : copy.record()) {
+      if (!ArchivedRecord.lists(file, log, terms)) {
+        hasMetLostRecord = true;
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** What to add to a failure that a copy without all of its record would have avoided. */
+  String adviceOnLostRecord() {
+    return hasMetLostRecord
+        ? ". A later copy of the state lacks only some of the record, and --retire-damaged restores that"
+        : "";
   }
 
   /** The latest date through there, or 0 if the archive shows none. */
@@ -345,9 +365,7 @@ public final class ArchiveRestore {
     try {
       return replay(engine, atOnce, progress);
     } catch (IOException e) {
-      String advice =
-          ". A later copy of the state lacks only some of the record, and --retire-damaged restores that";
-      throw hasMetLostRecord ? new IOException(e.getMessage() + advice, e) : e;
+      throw hasMetLostRecord ? new IOException(e.getMessage() + adviceOnLostRecord(), e) : e;
     }
   }
 

@@ -226,7 +226,8 @@ final class ArchiveWatch {
   }
 
   /** A writer may have stopped before a chunk's head, so heads do only while there is a leader. */
-  private ArchiveEvidence heads(TxId checked, boolean isLeaderless, @Nullable TermHistory blind) throws IOException {
+  private ArchiveEvidence heads(TxId checked, boolean isLeaderless, @Nullable TermHistory blind)
+      throws IOException {
     Optional<HalfMove> half = halfMove();
     if (half.isPresent()) {
       throw half.get().refusal();

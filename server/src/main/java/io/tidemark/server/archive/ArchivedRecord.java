@@ -82,6 +82,18 @@ public final class ArchivedRecord {
     return replay(id, seqno -> log.read(terms, seqno, READ_BYTES), folder);
   }
 
+  /** Whether {@link #fetch} would find a file or its log, going by the names. */
+  static boolean lists(StateCopy.Named file, ArchivedLog log, TermHistory terms)
+      throws IOException {
+    RecordFileId id = file.id();
+    boolean isListed =
+        LogReach.ofLog(log, terms).wholeAfter(id.after(), id.through()) >= id.through();
+    for (Archive part : isListed ? List.<Archive>of() : log.parts()) {
+      isListed |= !part.listAll(part.folder("record") + file.name() + "/").isEmpty();
+    }
+    return isListed;
+  }
+
   /** Stores a file itself, if it matches its checksum, and reads it back. */
   void store(Path file) throws IOException {
     RecordRebuild.requireSound(file); // A bad sector must show as the engine's damage.

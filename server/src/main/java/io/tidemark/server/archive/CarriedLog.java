@@ -34,7 +34,8 @@ import java.util.regex.Pattern;
  */
 final class CarriedLog implements LogReader, UnarchivedLog {
   private static final FileEnvelope FORMAT = new FileEnvelope("TMCL", 1, "carried log");
-  private static final Pattern NAME = Pattern.compile("carried-([0-9]+\\.[0-9]+)-([0-9]+\\.[0-9]+)");
+  private static final Pattern NAME =
+      Pattern.compile("carried-([0-9]+\\.[0-9]+)-([0-9]+\\.[0-9]+)");
   private static final int PIECE_BYTES = 4 << 20;
 
   private record Span(TxId after, TxId last) {

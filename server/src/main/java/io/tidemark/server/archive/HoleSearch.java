@@ -56,8 +56,7 @@ final class HoleSearch {
             () -> retention.edgeFor(Reading.APPENDS, terms).map(e -> e.last().seqno()).orElse(0L));
     if (whole < retired) {
       throw new IOException(
-          "it lacks rows that have retired, after sequence number %d; %s"
-              .formatted(whole, REMEDY));
+          "it lacks rows that have retired, after sequence number %d; %s".formatted(whole, REMEDY));
     }
   }
 

@@ -138,6 +138,7 @@ record LogChunk(
     TermHistory terms = TermHistory.decode(ByteBuffer.wrap(in.getBytes(in.getLength())));
     List<Packed> entries = decodeEntries(in);
     Packed last = entries.getLast();
-    return new LogChunk((int) format, new TxId(last.term(), last.lastSeqno()), hash, terms, millis, entries);
+    return new LogChunk(
+        (int) format, new TxId(last.term(), last.lastSeqno()), hash, terms, millis, entries);
   }
 }

@@ -2,8 +2,8 @@ package io.tidemark.server.archive;
 
 import com.google.common.collect.Comparators;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.TxId;
 import io.tidemark.api.Json;
+import io.tidemark.api.TxId;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.archive.Archive.Span;

@@ -290,7 +290,12 @@ public final class Restorer implements Restoration.Fate {
     return new OldNodes(folder.parent, folder.members);
   }
 
-  /** Where an archive's restore ends, and what it may do without. */
+  /**
+   * Where an archive's restore ends, and what it may do without.
+   *
+   * @param to an ID or a time, or null for the archive's end
+   * @param incarnation whose end or time is meant, or null for the real cluster's
+   */
   public record Target(@Nullable String to, @Nullable Long incarnation, boolean retiresDamaged) {}
 
   /** The steps after the survey, for a restore from an archive into this node's data folder. */
@@ -305,11 +310,8 @@ public final class Restorer implements Restoration.Fate {
     Archive source = heir.places().open(requireNonNull(order.source));
     try (var _ = source.store();
         var helpers = Executors.newCachedThreadPool()) {
-      ArchiveRestore restore = plan(source.checkedBy(signers), target.to, target.incarnation);
+      ArchiveRestore restore = plan(source.checkedBy(signers), target);
       judge(restore.preview());
-      if (target.retiresDamaged) {
-        restore.goWithoutLostRecord();
-      }
       Path scratch = config.data().resolve("restored-state");
       return Restoration.run(
           config,
@@ -320,21 +322,22 @@ public final class Restorer implements Restoration.Fate {
     }
   }
 
-  /**
-   * Finds what to load from the source.
-   *
-   * @param to an ID or a time, or null for the archive's end
-   * @param incarnation whose end or time is meant, or null for the real cluster's
-   */
-  ArchiveRestore plan(Archive source, @Nullable String to, @Nullable Long incarnation)
+  /** Finds what to load from the source. */
+  ArchiveRestore plan(Archive source, Target target) throws IOException {
+    ArchiveRestore restore = locate(source, target.to, target.incarnation);
+    if (target.retiresDamaged) {
+      restore.goWithoutLostRecord();
+    }
+    return withoutAHole(restore, target.to == null ? restore.end().toString() : target.to);
+  }
+
+  private ArchiveRestore locate(Archive source, @Nullable String to, @Nullable Long incarnation)
       throws IOException {
     if (to != null && to.matches("[0-9.]+")) {
       TxId id = TxId.parse(to);
-      return withoutAHole(
-          order.takesGivenUp
-              ? ArchiveRestore.toEvenIfGivenUp(source, id)
-              : ArchiveRestore.to(source, id),
-          to);
+      return order.takesGivenUp
+          ? ArchiveRestore.toEvenIfGivenUp(source, id)
+          : ArchiveRestore.to(source, id);
     }
     long millis = to == null ? Long.MAX_VALUE : millisOf(to);
     long meant = incarnation == null ? Succession.of(source).incarnationAt(millis) : incarnation;
@@ -344,7 +347,7 @@ public final class Restorer implements Restoration.Fate {
     } else {
       restore.requireLogPastTheTime();
     }
-    return withoutAHole(restore, to == null ? restore.end().toString() : to);
+    return restore;
   }
 
   private ArchiveRestore withoutAHole(ArchiveRestore restore, String goal) throws IOException {
@@ -358,7 +361,8 @@ public final class Restorer implements Restoration.Fate {
     }
     throw new IOException(
         "the archive lacks the log after %s, so it cannot be restored through %s. To lose what follows the hole, give %s"
-            .formatted(before.id(), goal, String.join(" ", options)));
+                .formatted(before.id(), goal, String.join(" ", options))
+            + restore.adviceOnLostRecord());
   }
 
   /** A rehearsal's cluster may be running, and then uploads several chunks at once. */

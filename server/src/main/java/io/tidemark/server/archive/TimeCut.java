@@ -13,7 +13,6 @@ import io.tidemark.store.engine.Engine;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * Finds where a restore to a time ends: before the first entry that is dated later. Dates never
@@ -96,8 +95,8 @@ final class TimeCut {
     return new Point(new TxId(terms.termAt(cut), cut), terms.truncateAfter(cut), millis);
   }
 
-  private static Next nextAfter(
-      long seqno, ArchivedLog log, TermHistory terms, long limit) throws IOException {
+  private static Next nextAfter(long seqno, ArchivedLog log, TermHistory terms, long limit)
+      throws IOException {
     var reader = new BatchReader();
     for (long after = seqno; after < limit; ) {
       List<LogEntry> entries = entriesIfWhole(after, log, terms);

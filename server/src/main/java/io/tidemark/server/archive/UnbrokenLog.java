@@ -2,7 +2,6 @@ package io.tidemark.server.archive;
 
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.TermHistory;
-import io.tidemark.store.data.Horizon;
 import io.tidemark.store.engine.Engine;
 import io.tidemark.store.engine.View;
 import java.io.IOException;
@@ -101,7 +100,8 @@ final class UnbrokenLog {
     long whole = reach.wholeAfter(after, through);
     return whole < through
         ? Math.min(
-            through, reach.wholeAfter(Math.max(whole, retention.unwantedRowsThrough(terms)), through))
+            through,
+            reach.wholeAfter(Math.max(whole, retention.unwantedRowsThrough(terms)), through))
         : through;
   }
 

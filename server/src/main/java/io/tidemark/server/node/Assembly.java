@@ -189,7 +189,12 @@ final class Assembly implements AutoCloseable {
       var transfers =
           own(
               new Transfers(
-                  () -> this.config, peers, storage.engine(), unusable, storage.log().reader(), archive.unarchivedLog()));
+                  () -> this.config,
+                  peers,
+                  storage.engine(),
+                  unusable,
+                  storage.log().reader(),
+                  archive.unarchivedLog()));
       LongSupplier wanted = () -> logNeededAfter(transfers);
       var disks =
           own(new DiskThreads(storage, store, core, wanted, archive::logNeededAfter, onFailure));

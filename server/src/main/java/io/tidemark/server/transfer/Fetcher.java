@@ -81,7 +81,12 @@ final class Fetcher {
 
   private volatile boolean hasTriedOptionalCopy;
 
-  Fetcher(Folders folders, Neighbours neighbours, CatchUp catchUp, UnarchivedLog unarchived, BooleanSupplier isAnyPeerAway) {
+  Fetcher(
+      Folders folders,
+      Neighbours neighbours,
+      CatchUp catchUp,
+      UnarchivedLog unarchived,
+      BooleanSupplier isAnyPeerAway) {
     this.unarchived = unarchived;
     this.isAnyPeerAway = isAnyPeerAway;
     this.catchUp = catchUp;

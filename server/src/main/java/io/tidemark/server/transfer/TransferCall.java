@@ -43,7 +43,8 @@ sealed interface TransferCall {
 
   /**
    * The reply is the bytes from an offset of the next {@linkplain UnarchivedLog#piece piece of the
-   * log} that the archive lacks. It travels beside a hold, which release 0.5.0 answers with nothing.
+   * log} that the archive lacks. It travels beside a hold, which release 0.5.0 answers with
+   * nothing.
    */
   record Unarchived(Hold hold, long after, long through, int offset) implements TransferCall {
     /** A shorter reply is the piece's last. */

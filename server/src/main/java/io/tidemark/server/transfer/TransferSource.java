@@ -51,7 +51,12 @@ final class TransferSource {
   private volatile boolean committing;
 
   TransferSource(
-      Folders folders, RocksEngine engine, DamagedState damagedState, LogReader log, UnarchivedLog unarchived, Pacer pacer) {
+      Folders folders,
+      RocksEngine engine,
+      DamagedState damagedState,
+      LogReader log,
+      UnarchivedLog unarchived,
+      Pacer pacer) {
     this.unarchived = unarchived;
     this.damagedState = damagedState;
     this.folders = folders;

@@ -3,7 +3,6 @@ package io.tidemark.server.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.log.Membership;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.Row;
@@ -16,6 +15,7 @@ import io.tidemark.log.Log;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogOptions;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.Membership;
 import io.tidemark.log.SegmentedLog;
 import io.tidemark.log.TermHistory;
 import io.tidemark.log.disk.SimulatedDisk;

@@ -8,6 +8,7 @@ import io.tidemark.api.history.HistoryId;
 import io.tidemark.log.Ancestry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.archive.ArchivedCluster.Node;
+import io.tidemark.server.transfer.Restoration.Point;
 import io.tidemark.store.engine.EngineOptions;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.engine.View;
@@ -112,6 +113,23 @@ class ArchivedRecordTest {
       other.names("/record/").forEach(other.objects::remove);
       assertThatThrownBy(check::requireNothing).hasMessageContaining("files of the record");
     }
+  }
+
+  @Test
+  void aHoleInTheLogOfACopysRecordIsFoundBeforeAnythingIsLoaded() throws IOException {
+    ArchivedCluster cluster = start(null);
+    cluster.commit();
+    cluster.settle();
+    TxId beforeTheHole = cluster.committed.position();
+    passDays(cluster, 3);
+    store.delete(store.names("/log/").get(1));
+
+    ArchiveRestore restore = ArchiveRestore.to(archive, Long.MAX_VALUE);
+    assertThat(restore.beforeAHole()).map(Point::id).contains(beforeTheHole);
+    assertThat(restore.adviceOnLostRecord()).contains("--retire-damaged");
+
+    restore.goWithoutLostRecord();
+    assertThat(restore.beforeAHole()).isEmpty();
   }
 
   private ArchivedCluster start(@Nullable Duration retention) {

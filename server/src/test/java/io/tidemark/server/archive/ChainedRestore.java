@@ -56,7 +56,8 @@ record ChainedRestore(Order order, Heir.Places places, Signers signers, long mil
           }
           case Archived archived -> {
             Archive source = places.open(archived.place().url).checkedBy(signers);
-            ArchiveRestore plan = restorer.plan(source, targetOf(archived), null);
+            ArchiveRestore plan =
+                restorer.plan(source, new Restorer.Target(targetOf(archived), null, false));
             restorer.judge(plan.preview());
             yield plan.into(engine, scratch, new AtOnce(Runnable::run, 3), _ -> {});
           }

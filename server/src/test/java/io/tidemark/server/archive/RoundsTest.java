@@ -2,8 +2,8 @@ package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.log.Membership;
 import io.tidemark.log.LogPosition;
+import io.tidemark.log.Membership;
 import io.tidemark.server.archive.ArchivedCluster.Node;
 import io.tidemark.store.engine.MemoryEngine;
 import io.tidemark.store.history.StateDigest;

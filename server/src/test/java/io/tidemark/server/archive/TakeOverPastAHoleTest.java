@@ -3,8 +3,8 @@ package io.tidemark.server.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.tidemark.api.history.HistoryId;
 import io.tidemark.api.TxId;
+import io.tidemark.api.history.HistoryId;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.provenance.Signers;
 import io.tidemark.store.engine.MemoryEngine;
@@ -179,7 +179,7 @@ class TakeOverPastAHoleTest {
             InstantSource.fixed(times.getLast().plus(sinceTheLastCommit)),
             _ -> {});
     var _ = restorer.survey(Signers.UNKNOWN);
-    ArchiveRestore plan = restorer.plan(archive.in(RESTORED), to, null);
+    ArchiveRestore plan = restorer.plan(archive.in(RESTORED), new Restorer.Target(to, null, false));
     restorer.judge(plan.preview());
     return plan;
   }

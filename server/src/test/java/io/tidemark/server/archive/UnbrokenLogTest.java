@@ -223,7 +223,8 @@ class UnbrokenLogTest {
     store.objects.remove(archive.nameOf(lost));
 
     assertThatThrownBy(() -> holes().requireWholeLog(cluster.terms(), last()))
-        .hasMessageContaining("after sequence number %d, through %d", lost.first() - 1, lost.last());
+        .hasMessageContaining(
+            "after sequence number %d, through %d", lost.first() - 1, lost.last());
 
     ArchiveIdentity.giveUpThrough(archive, lost.last());
     holes().requireWholeLog(cluster.terms(), last());

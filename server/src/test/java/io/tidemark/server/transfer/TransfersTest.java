@@ -4,13 +4,10 @@ import static io.tidemark.server.peer.TestNetwork.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.api.Bytes;
-import java.util.Random;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidemark.api.Bytes;
 import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.log.LogPosition;
 import io.tidemark.server.peer.Lane;
@@ -26,10 +23,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -87,7 +87,12 @@ class TransfersTest {
     Peers peers = connect(name);
     var transfers =
         new Transfers(
-            () -> network.config(name), peers, machine.engine, null, machine.log.reader(), unarchived.getOrDefault(name, UnarchivedLog.NONE));
+            () -> network.config(name),
+            peers,
+            machine.engine,
+            null,
+            machine.log.reader(),
+            unarchived.getOrDefault(name, UnarchivedLog.NONE));
     opened.push(transfers);
     return new Member(machine, peers, transfers);
   }

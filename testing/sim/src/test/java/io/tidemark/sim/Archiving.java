@@ -1,6 +1,5 @@
 package io.tidemark.sim;
 
-import io.tidemark.server.transfer.UnarchivedLog;
 import com.google.common.collect.Comparators;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.TxId;
@@ -15,6 +14,7 @@ import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.archive.AtOnce;
 import io.tidemark.server.archive.ObjectStore;
 import io.tidemark.server.archive.StateCopier;
+import io.tidemark.server.transfer.UnarchivedLog;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;

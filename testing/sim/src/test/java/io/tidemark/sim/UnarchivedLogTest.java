@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogOptions;
 import io.tidemark.server.archive.ArchiveRestore;
 import io.tidemark.server.archive.NewArchive;
