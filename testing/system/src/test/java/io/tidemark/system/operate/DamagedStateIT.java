@@ -197,7 +197,7 @@ class DamagedStateIT {
       cluster.start(List.of(node));
 
       shell.eventually("tidemark status --dir c", "empty or damaged");
-      shell.ok("tidemark recover --dir c --accept-risk " + node);
+      shell.recoverAtAnyLoss("tidemark recover --dir c --accept-risk " + node);
 
       notes.assertHasTheFirst();
     }

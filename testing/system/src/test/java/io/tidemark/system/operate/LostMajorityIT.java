@@ -57,7 +57,7 @@ class LostMajorityIT {
       assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
       awaitLimit(cluster, limit -> limit.contains("empty or damaged"));
       assertThatARevokedAdministratorRecoversNothing(cluster);
-      shell.ok("tidemark recover --dir c --accept-risk east-1 central-1 west-1");
+      shell.recoverAtAnyLoss("tidemark recover --dir c --accept-risk east-1 central-1 west-1");
       shell.eventually(READ, "second");
       wipe(cluster, cluster.file().names());
       shell.eventually("tidemark status --dir c", "east-1, west-1 are empty or damaged");
@@ -113,7 +113,7 @@ class LostMajorityIT {
         cluster.start(only);
         shell.eventually("tidemark status --dir c", "or are copies");
       }
-      shell.ok("tidemark recover --dir c --accept-risk east-1");
+      shell.recoverAtAnyLoss("tidemark recover --dir c --accept-risk east-1");
       shell.eventually(READ, "first");
       assertThat(shell.run("tidemark tx --dir c " + lost).output()).contains("LOST");
     }

@@ -9,11 +9,13 @@ import io.tidemark.admin.Nodes;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TxId;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.server.archive.Archive;
 import io.tidemark.server.archive.ArchiveKey;
 import io.tidemark.server.archive.ObjectStore;
 import io.tidemark.server.identity.Credential;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.RecoverRequest;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.StatusRequest;
@@ -26,7 +28,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -97,13 +98,13 @@ class LostRevocationIT {
             () -> cluster.nodes().awaitStatus(node).getLimitedBy().contains("empty or damaged"));
       }
 
-      var request =
-          RecoverRequest.newBuilder().setAcceptRisk(true).addRevoked("name/named").build();
+      var request = RecoverRequest.newBuilder().setAcceptRisk(true).addRevoked("name/named");
       Await.until("one recovery", PATIENCE, () -> recovers(cluster, request));
       for (String node : all) {
         refusedEarly.put(node, refusedBy(cluster, node));
       }
-      said = shell.ok("tidemark recover --dir c --accept-risk " + String.join(" ", all));
+      said =
+          shell.recoverAtAnyLoss("tidemark recover --dir c --accept-risk " + String.join(" ", all));
       for (String node : all) {
         refusedAfterTheCommand.put(node, refusedBy(cluster, node));
       }
@@ -227,17 +228,9 @@ class LostRevocationIT {
     }
   }
 
-  /** Gives up whichever commits the archive's log turns out to prove. */
   private static String recoverAtAnyLoss(Shell shell) throws IOException {
-    String recover = "tidemark recover --dir c --accept-risk east-1 central-1 west-1 ";
     shell.eventually("tidemark status --dir c", "an operator");
-    Shell.Result result = shell.run(recover);
-    for (int tries = 0; result.exitCode() != 0 && tries < 10; tries++) {
-      Matcher advice = Pattern.compile("--give-up [0-9.,]*[0-9]").matcher(result.output());
-      result = shell.run(recover + (advice.find() ? advice.group() : ""));
-    }
-    result.succeeded();
-    return result.output();
+    return shell.recoverAtAnyLoss("tidemark recover --dir c --accept-risk east-1 central-1 west-1");
   }
 
   private static void confirm(Shell shell, LocalCluster cluster) throws IOException {
@@ -268,16 +261,20 @@ class LostRevocationIT {
     return answers;
   }
 
-  /** Until all of its links are up, the node has reasons to refuse. */
-  private static boolean recovers(LocalCluster cluster, RecoverRequest request) {
+  /** The node refuses until all of its links are up, and the request names what is lost. */
+  private static boolean recovers(LocalCluster cluster, RecoverRequest.Builder request) {
     try {
       return cluster
           .nodes()
           .stub("west-1", PATIENCE)
-          .recover(request)
+          .recover(request.build())
           .getMessage()
           .contains("goes on");
-    } catch (StatusRuntimeException _) {
+    } catch (StatusRuntimeException refusal) {
+      Pattern.compile("([0-9]+\\.[0-9]+) \\(held by")
+          .matcher(String.valueOf(refusal.getMessage()))
+          .results()
+          .forEach(lost -> request.addGiveUp(Wire.version(TxId.parse(lost.group(1)))));
       return false;
     }
   }

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** A user's terminal, in a folder of its own, with the built distribution on the path. */
@@ -121,6 +122,17 @@ public record Shell(Path folder) {
   @CanIgnoreReturnValue
   public String ok(String command) throws IOException {
     return run(command).succeeded();
+  }
+
+  /** Runs a {@code recover}, and gives up whichever commits its refusals name. */
+  @CanIgnoreReturnValue
+  public String recoverAtAnyLoss(String command) throws IOException {
+    Result result = run(command);
+    for (int tries = 0; result.exitCode() != 0 && tries < 10; tries++) {
+      Matcher advice = Pattern.compile(" --give-up [0-9.,]*[0-9]").matcher(result.output());
+      result = run(command + (advice.find() ? advice.group() : ""));
+    }
+    return result.succeeded();
   }
 
   /** Copies a cluster's folder without the nodes' data, whose files come and go while they run. */
