@@ -280,7 +280,7 @@ public final class Operations {
       case SCAN -> reads.scan(origin, request.getScan()).thenApply(reply::setPage);
       case INDEX -> reads.index(origin, request.getIndex()).thenApply(reply::setPage);
       case TABLES ->
-          TableList.read(sources, versions, caller, request.getTables())
+          TableList.read(sources, versions, origin, request.getTables())
               .thenApply(reply::setTables);
       case QUERY -> timeWaits.query(origin, request.getQuery()).thenApply(reply::setQuery);
       case LOOK_UP -> reads.lookUp(origin, request.getLookUp()).thenApply(reply::setWrite);
@@ -368,7 +368,7 @@ public final class Operations {
         origin,
         report,
         new ExportWalk.Readers(
-            tables -> TableList.read(sources, versions, caller, tables),
+            tables -> TableList.read(sources, versions, origin, tables),
             scan -> reads.scan(origin, scan),
             feed -> feed(caller, feed)));
   }

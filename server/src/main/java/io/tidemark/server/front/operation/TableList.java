@@ -4,6 +4,7 @@ import io.tidemark.api.Bytes;
 import io.tidemark.api.KeyRange;
 import io.tidemark.api.Names;
 import io.tidemark.api.Principal;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
@@ -11,6 +12,7 @@ import io.tidemark.replica.answer.ReadRights;
 import io.tidemark.replica.answer.ReadVersions;
 import io.tidemark.server.app.Guard;
 import io.tidemark.server.front.request.Caller;
+import io.tidemark.server.front.request.ReplyChannel;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.data.Family;
@@ -38,6 +40,12 @@ import org.jspecify.annotations.Nullable;
 final class TableList {
   private static final int PAGE_TABLES = 1000;
 
+  /**
+   * A member's page passes over the tables of all others, and may not end at one of their names. So
+   * it is made in steps of this many names, between which identities take turns.
+   */
+  private static final int STEP_TABLES = 2000;
+
   private final Sources sources;
   private final Principal caller;
   private final ReadRights access;
@@ -59,32 +67,60 @@ final class TableList {
   }
 
   static CompletableFuture<TablesReply> read(
-      Sources sources, ReadVersions versions, Caller caller, TablesRequest request) {
+      Sources sources, ReadVersions versions, ReplyChannel origin, TablesRequest request) {
     String after = request.getNext().isEmpty() ? "" : Names.require("table", request.getNext());
     CompletableFuture<TxId> at =
         request.hasAt() ? versions.drained(request.getAt()) : versions.drainedSinceNow();
-    return Tasks.run(
-        at,
-        caller.account().auditors(),
-        () -> {
-          View view = sources.engine().viewAt(at.join());
-          try (Snapshot snapshot = Snapshot.of(view);
-              var access = ReadRights.toCommitted(caller, sources)) {
-            return new TableList(sources, caller.principal(), access, view, snapshot).page(after);
-          }
-        });
+    var page = new CompletableFuture<TablesReply>();
+    step(sources, origin, at, TablesReply.newBuilder().setNext(after), page);
+    return page;
   }
 
-  private TablesReply page(String after) {
+  /** Loops through callbacks, as a chain of futures would grow with the number of tables. */
+  private static void step(
+      Sources sources,
+      ReplyChannel origin,
+      CompletableFuture<TxId> at,
+      TablesReply.Builder reply,
+      CompletableFuture<TablesReply> page) {
+    Caller caller = origin.caller();
+    var _ =
+        Tasks.run(
+                at,
+                caller.account().auditors(),
+                () -> {
+                  if (origin.isGone()) {
+                    throw TidemarkException.unavailable("the caller has hung up");
+                  }
+                  View view = sources.engine().viewAt(at.join());
+                  try (Snapshot snapshot = Snapshot.of(view);
+                      var access = ReadRights.toCommitted(caller, sources)) {
+                    return new TableList(sources, caller.principal(), access, view, snapshot)
+                        .addTo(reply);
+                  }
+                })
+            .whenComplete(
+                (isComplete, thrown) -> {
+                  if (thrown != null) {
+                    page.completeExceptionally(thrown);
+                  } else if (isComplete) {
+                    page.complete(reply.build());
+                  } else {
+                    step(sources, origin, at, reply, page);
+                  }
+                });
+  }
+
+  /** Goes on from the reply's {@code next}, and returns whether the page is complete. */
+  private boolean addTo(TablesReply.Builder reply) {
     NavigableSet<String> declared = new TreeSet<>(active);
     snapshot
         .scan(Declaration.TABLE, KeyRange.ALL, Integer.MAX_VALUE)
         .forEach(row -> declared.add(row.key().asUtf8()));
     NavigableSet<String> known = new TreeSet<>(declared);
     known.addAll(hidden());
-    TablesReply.Builder reply = TablesReply.newBuilder().setAsOf(Wire.version(snapshot.version()));
-    String name = after;
-    while (reply.getTablesCount() < PAGE_TABLES) {
+    String name = reply.setAsOf(Wire.version(snapshot.version())).getNext();
+    for (int seen = 0; seen < STEP_TABLES && reply.getTablesCount() < PAGE_TABLES; seen++) {
       String nextKnown = known.higher(name);
       String nextPlain = storedAfter(name);
       name =
@@ -92,7 +128,8 @@ final class TableList {
               ? nextKnown
               : nextPlain;
       if (name == null) {
-        return reply.build();
+        reply.clearNext();
+        return true;
       }
       Table table = access.table(name, snapshot);
       if (isShown(table)) {
@@ -102,7 +139,7 @@ final class TableList {
         }
       }
     }
-    return reply.setNext(name).build();
+    return reply.setNext(name).getTablesCount() == PAGE_TABLES;
   }
 
   /** The names of any plain tables that lie behind built-in ones. */
