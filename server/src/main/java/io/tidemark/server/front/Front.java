@@ -45,6 +45,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -110,6 +111,8 @@ public final class Front implements AutoCloseable {
             new Mailbox(loops.next()),
             admission,
             (origin, request) -> forwardedTo.join().handleForwarded(origin, request));
+    // A peer may ask for the status before the port is built.
+    var connections = new LongAdder();
     var probes = new Probes(this::status, () -> parts.tls().identity().expiry(), parts.registry());
     statuses =
         new NodeStatuses(
@@ -117,7 +120,7 @@ public final class Front implements AutoCloseable {
             parts.sources(),
             tally,
             parts.peers(),
-            this::connections,
+            connections::sum,
             admission::auditLimit,
             probes,
             parts.pausedNanos());
@@ -142,7 +145,8 @@ public final class Front implements AutoCloseable {
         new PooledWrites(replica::replicaStatus, new FileDisk(parts.config().get().data()), saver);
     var interceptor = new CallInterceptor(parts.tls(), admission, operations::check, pooled);
     ServerBuilder server =
-        ClientPort.builder(listen.client(), parts.tls(), loops, replica.writeFlow().gates());
+        ClientPort.builder(
+            listen.client(), parts.tls(), loops, replica.writeFlow().gates(), connections);
     new GrpcApi(operations, sessions).addTo(server, interceptor);
     new HttpApi(operations, replica, parts.sources().catalog()).addTo(server, interceptor);
     clientPort = server.build();
@@ -212,10 +216,6 @@ public final class Front implements AutoCloseable {
 
   private CompletableFuture<NodeStatus> status() {
     return statuses.status();
-  }
-
-  private long connections() {
-    return clientPort.numConnections();
   }
 
   private void noticeLeadership() {

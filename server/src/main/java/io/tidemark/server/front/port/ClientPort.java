@@ -17,6 +17,7 @@ import java.lang.management.ManagementFactory;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,8 +36,9 @@ public final class ClientPort {
 
   private ClientPort() {}
 
+  /** The port keeps {@code open} at the number of its connections. */
   public static ServerBuilder builder(
-      Address address, NodeTls tls, EventLoopGroup loops, GateCounts gates) {
+      Address address, NodeTls tls, EventLoopGroup loops, GateCounts gates, LongAdder open) {
     int connections = connections(fileLimit());
     var rates = new HandshakeRates();
     var handshakes = new Handshakes(tls, rates, new ConnectionShares(connections), gates);
@@ -51,7 +53,11 @@ public final class ClientPort {
         .workerGroup(loops, false)
         .maxNumConnections(connections)
         .childChannelPipelineCustomizer(
-            pipeline -> pipeline.addFirst(new HandshakeGate(rates, gates)).addLast(handshakes))
+            pipeline -> {
+              open.increment();
+              pipeline.channel().closeFuture().addListener(_ -> open.decrement());
+              pipeline.addFirst(new HandshakeGate(rates, gates)).addLast(handshakes);
+            })
         // Cancelling calls is no offence: what they started stays charged to their identity.
         .http2MaxResetFramesPerWindow(0, 0)
         .http2MaxStreamsPerConnection(STREAMS_PER_CONNECTION)
