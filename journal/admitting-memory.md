@@ -25,6 +25,15 @@ A request under 4 KiB, and a session's message under 32 KiB, is parsed at once a
 
 These went: the session's own timer, the second charge of a list, and the test of the identity's debt in writes, reads and uploads. Commit e416c52b has them.
 
+## Adding up
+
+`HeapBudgets` adds the budgets of clients, the leader's counters, the feeds' tail and the log's cache, with a tenth of the heap for the smaller ones.
+The window and then the archive's rounds get what is left, up to what they had. `HeapBudgetsTest` checks the sum for every heap from 256 MiB to 16 GiB.
+
+Adding up showed that the window could take twice its limit, as drained generations came on top of it. They now give way to the others. And just above 1,536 MiB, where the window
+grows from a fifth to a third, the sum passed the heap. On 3 GiB no size has changed. The sum leaves out what running procedures allocate, which `HeapShare` watches,
+and leaves the collector nothing if all budgets are full at once.
+
 ## Options
 
 | Option | Why not |
@@ -53,6 +62,9 @@ One node on six cores of a busy machine. Another bank pays every 100 ms, and the
 | 180 banks with the largest transactions, batches, lists, gets, scans and feeds, over HTTPS, unary calls and sessions, with quick, slow and stopped readers, on 512 MiB | Not run | 0.2 to 1.4 s |
 
 With 512 MiB, stopped sessions and a flood of 3 MB transactions together left at most 343 MiB alive after a full collection.
+
+Three cold nodes on two cores each, of the same busy machine, made the other bank wait 4.5 and 6.5 s under the first load, and changed their leader. It was over 60 s before.
+Little was alive then, but each such transaction makes about 110 MB of garbage, and the compiler, the collector and the sequencer share the two cores.
 
 ## What it cost
 

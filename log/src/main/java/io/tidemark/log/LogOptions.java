@@ -9,7 +9,7 @@ package io.tidemark.log;
  */
 public record LogOptions(int segmentBytes, long cacheBytes, long retentionBytes) {
   public static final LogOptions DEFAULT =
-      new LogOptions(64 << 20, Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 32), 1L << 30);
+      new LogOptions(64 << 20, cacheBytesIn(Runtime.getRuntime().maxMemory()), 1L << 30);
 
   private static final int MAX_SEGMENT_BYTES = 1 << 30;
 
@@ -20,6 +20,11 @@ public record LogOptions(int segmentBytes, long cacheBytes, long retentionBytes)
     if (cacheBytes < 0 || retentionBytes < 0) {
       throw new IllegalArgumentException("the log's cache and retention cannot be negative");
     }
+  }
+
+  /** The default cache in a heap of this size. */
+  public static long cacheBytesIn(long heapBytes) {
+    return Math.min(64 << 20, heapBytes / 32);
   }
 
   /**

@@ -289,8 +289,8 @@ public final class Store {
 
   private void releaseDrained() {
     long drained = drained().seqno();
-    window.release(drained, limits.sparedBytes());
-    releasedSeqno = drained;
     windowBytes = window.bytesAbove(drained);
+    window.release(drained, limits.sparedBytes() - windowBytes);
+    releasedSeqno = drained;
   }
 }

@@ -58,6 +58,22 @@ class StoreTest {
   }
 
   @Test
+  void drainedGenerationsGiveWayToThoseThatAreNotDrained() {
+    var large = new Store(engine, new WindowLimits(1000, 48 << 20, 8));
+    Bytes value = Bytes.wrap(new byte[1 << 20]);
+    for (long seqno = 1; seqno <= 80; seqno++) {
+      large.apply(put(1, seqno, value));
+      if (seqno == 32) {
+        large.commit(large.head());
+        large.drain();
+        assertThat(large.window().view().floor()).isZero();
+      }
+    }
+
+    assertThat(large.window().view().floor()).isEqualTo(32);
+  }
+
+  @Test
   void readingManyKeysAgainAndAgainGivesEachSnapshotsOwnVersionsFromTheWindowAndTheEngine() {
     var keys = new StoredKey[300];
     Arrays.setAll(keys, i -> new StoredKey(Space.of(TABLE).key(Bytes.ofLong(i))));

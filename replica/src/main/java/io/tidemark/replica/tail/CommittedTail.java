@@ -27,12 +27,6 @@ public final class CommittedTail {
   /** Readers are woken at least this often. It is also longer than an election takes. */
   public static final Duration HEARTBEAT = Duration.ofSeconds(2);
 
-  /**
-   * The spans that a node keeps. They last for over two seconds at the peak, so a feed that is held
-   * up, or comes from another node, need not read the log. That costs several times as much.
-   */
-  public static final long USUAL_BYTES = Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 20);
-
   /** Live readers are in the newest few spans, so only those keep their events' messages. */
   static final int SHARING_SPANS = 4;
 

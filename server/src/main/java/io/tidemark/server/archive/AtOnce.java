@@ -24,7 +24,7 @@ public record AtOnce(Executor helpers, int most) {
     return new AtOnce(helpers, mostWithinHeap());
   }
 
-  static int mostWithinHeap() {
+  private static int mostWithinHeap() {
     return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_FOR_EACH, 1, 8);
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.server.config.HeapBudgets;
 import java.time.Duration;
 
 /**
@@ -13,9 +14,6 @@ final class RoundSize {
   static final int SMALL = 4;
 
   static final int LARGEST = 20;
-
-  /** A chunk is held once while it is stored, and twice while it is read back. */
-  private static final long HEAP_FOR_EACH = 144 << 20;
 
   private static final long ROUND_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -31,12 +29,12 @@ final class RoundSize {
     chunks = least;
   }
 
-  /** Rounds grow only in a heap that has room for twice the small ones. */
   static RoundSize withinHeap() {
-    long heap = Runtime.getRuntime().maxMemory();
-    int least = Math.min(SMALL, AtOnce.mostWithinHeap());
-    int most = least < SMALL ? least : Math.clamp(heap / HEAP_FOR_EACH, least, LARGEST);
-    return new RoundSize(Archiver.CHUNK_BYTES, least, most);
+    HeapBudgets heap = HeapBudgets.given();
+    return new RoundSize(
+        Archiver.CHUNK_BYTES,
+        Math.min(SMALL, heap.leastChunks()),
+        Math.min(LARGEST, heap.mostChunks()));
   }
 
   /** A chunk ends with the entry that takes it to this size. */

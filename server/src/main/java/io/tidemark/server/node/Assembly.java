@@ -28,6 +28,7 @@ import io.tidemark.server.app.HotKeysQuery;
 import io.tidemark.server.app.JarExchange;
 import io.tidemark.server.app.JarLibrary;
 import io.tidemark.server.archive.ArchiveService;
+import io.tidemark.server.config.HeapBudgets;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.founding.OrderIntake;
 import io.tidemark.server.front.Front;
@@ -58,7 +59,6 @@ import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.txn.time.RunningClock;
 import io.tidemark.store.watch.CallMonitor;
-import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -129,7 +129,7 @@ final class Assembly implements AutoCloseable {
     try {
       var dataFolder = new FileDisk(storage.folder().path());
       keptPins = own(new KeptPins(dataFolder, history));
-      var store = new Store(storage.engine(), WindowLimits.defaults().withRoomForCounters());
+      var store = new Store(storage.engine(), HeapBudgets.given().window());
       this.store = store;
       var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       var procedureMeters = new ProcedureMeters(meters);

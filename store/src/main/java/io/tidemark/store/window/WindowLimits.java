@@ -7,7 +7,7 @@ import io.tidemark.store.window.counter.CounterSlots;
  * How far the window may run ahead of the engine before new writes are refused.
  *
  * @param versions transactions that are applied and not yet in the engine
- * @param bytes the heap that they take; {@link #sparedBytes} come on top of this
+ * @param bytes the heap that they take. Drained generations are kept in what they leave
  * @param generationWrites the writes in one generation, the unit in which memory is released
  * @param counterSlots how many counters a leader keeps, so that runs need not fetch them. Members
  *     work best with the same number
@@ -27,12 +27,19 @@ public record WindowLimits(long versions, long bytes, int generationWrites, int 
   }
 
   /** The same with a tenth of the heap for counters, as a node that may lead has. */
-  public WindowLimits withRoomForCounters() {
-    long room = Math.min(MOST_COUNTER_BYTES, Runtime.getRuntime().maxMemory() / 10);
+  public WindowLimits withRoomForCounters(long heapBytes) {
+    long room = Math.min(MOST_COUNTER_BYTES, heapBytes / 10);
     return new WindowLimits(versions, bytes, generationWrites, CounterSlots.fitting(room));
   }
 
-  /** The most heap that drained generations keep. A full one fits, unless the heap is tiny. */
+  public long counterBytes() {
+    return (long) counterSlots * CounterSlots.SLOT_BYTES;
+  }
+
+  /**
+   * The most heap that all generations take, if any is drained. A full one fits, unless the heap is
+   * tiny.
+   */
   public long sparedBytes() {
     return Math.max(Math.min(48 << 20, Runtime.getRuntime().maxMemory() / 10), bytes);
   }
@@ -40,15 +47,19 @@ public record WindowLimits(long versions, long bytes, int generationWrites, int 
   /**
    * Half a million versions, in a third of the heap and at most 1 GiB. In a small heap, what a node
    * always holds leaves the collector too little room for that. There the window takes a fifth, and
-   * has smaller generations, as drained ones are kept on top. In a tiny one it takes a tenth.
+   * has smaller generations, so that drained ones fit too. In a tiny one it takes a tenth.
    */
-  public static WindowLimits defaults() {
-    long heap = Runtime.getRuntime().maxMemory();
+  public static WindowLimits forHeap(long heap) {
     if (heap < 448L << 20) {
       return new WindowLimits(500_000, heap / 10, 1 << 15);
     }
     return heap < 1536L << 20
         ? new WindowLimits(500_000, heap / 5, 1 << 16)
         : new WindowLimits(500_000, Math.min(1L << 30, heap / 3), 1 << 17);
+  }
+
+  /** Those for the heap of this process. */
+  public static WindowLimits defaults() {
+    return forHeap(Runtime.getRuntime().maxMemory());
   }
 }

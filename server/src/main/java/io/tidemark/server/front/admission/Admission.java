@@ -10,6 +10,7 @@ import io.tidemark.consensus.pace.Pacer;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.WriteFlow;
+import io.tidemark.server.config.HeapBudgets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,7 +34,7 @@ public final class Admission implements MeterBinder, AutoCloseable {
   private final FairPool liveFeeds;
   private final FairPool lateFeeds;
   private final FairPool archiveReaders;
-  private final HeapBudgets sizes = new HeapBudgets(Runtime.getRuntime().maxMemory());
+  private final HeapBudgets sizes = HeapBudgets.given();
   private final FairBudget writeBytes = new FairBudget(sizes.writeBytes());
   private final FairBudget readBytes = new FairBudget(sizes.readBytes());
   private final FairBudget bodyBytes = new FairBudget(sizes.bodyBytes());

@@ -1,5 +1,6 @@
 package io.tidemark.server.front.admission;
 
+import io.tidemark.server.config.HeapBudgets;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -22,13 +23,8 @@ public final class FairBudget {
 
   public FairBudget(long capacity) {
     this.capacity = capacity;
-    ceiling = ceilingOf(capacity);
+    ceiling = HeapBudgets.withNewcomers(capacity);
     little = (ceiling - capacity) / NEWCOMERS;
-  }
-
-  /** The most that a budget of this capacity grants to all identities together. */
-  static long ceilingOf(long capacity) {
-    return capacity + capacity / 8;
   }
 
   public Share newShare() {

@@ -3,6 +3,7 @@ package io.tidemark.server.front.operation;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidemark.replica.status.ReplicaStatus;
 import io.tidemark.replica.tail.CommittedTail;
+import io.tidemark.server.config.HeapBudgets;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -32,7 +33,7 @@ public final class FeedTicker implements AutoCloseable {
         new CommittedTail(
             sources.log(),
             sources.store().followCommits(),
-            CommittedTail.USUAL_BYTES,
+            HeapBudgets.given().tailBytes(),
             System.nanoTime());
     this.status = sources.replica()::replicaStatus;
   }

@@ -2,6 +2,7 @@ package io.tidemark.server.front.admission;
 
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.QueuedWrites;
+import io.tidemark.server.config.HeapBudgets;
 import java.time.Duration;
 
 /**

@@ -32,7 +32,7 @@ class SharesTest {
     }
 
     assertThat(budget.newShare().tryTake(128 << 10)).isTrue();
-    assertThat(budget.used()).isLessThanOrEqualTo(FairBudget.ceilingOf(256 << 20));
+    assertThat(budget.used()).isLessThanOrEqualTo(288 << 20);
   }
 
   @Test

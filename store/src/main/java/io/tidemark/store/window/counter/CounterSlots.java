@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * is a cache and undoes nothing.
  */
 public final class CounterSlots {
-  private static final int SLOT_BYTES = 64;
+  public static final int SLOT_BYTES = 64;
   private static final int SLOT_WORDS = SLOT_BYTES / Long.BYTES;
 
   // A slot's words. The key's are those of a PlacedKey.

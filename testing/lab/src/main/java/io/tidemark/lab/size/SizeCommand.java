@@ -91,7 +91,10 @@ public final class SizeCommand implements Callable<Integer> {
     try (Engine engine = trial.restart(folder, options)) {
       TxId loaded = engine.position();
       engine.holdHistory(loaded::seqno);
-      Store store = new Store(engine, WindowLimits.defaults().withRoomForCounters());
+      Store store =
+          new Store(
+              engine,
+              WindowLimits.defaults().withRoomForCounters(Runtime.getRuntime().maxMemory()));
       say("Settling");
       trial.settle(engine, store, executors, rate, Duration.ofSeconds(seconds));
       trial.rollBack(store);

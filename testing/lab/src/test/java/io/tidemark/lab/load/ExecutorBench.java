@@ -80,7 +80,8 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private static final int HASH_EVERY = 12_000;
   private static final int ROUNDS = 4;
   private static final int TRANSACTIONS_PER_MILLI = 90;
-  private static final WindowLimits LIMITS = WindowLimits.defaults().withRoomForCounters();
+  private static final WindowLimits LIMITS =
+      WindowLimits.defaults().withRoomForCounters(Runtime.getRuntime().maxMemory());
 
   /** Threads that work beside the stages, by how their names begin. */
   private static final Map<String, String> BACKGROUND =
