@@ -21,7 +21,7 @@ OPENING = 2**60 + 1
 
 
 class Ledger(HTTPServer):
-    """North pays from South's account, and South pays under the same IDs as well."""
+    """North pays from South's account, and South uses one of North's IDs as well."""
 
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
@@ -35,10 +35,13 @@ class Ledger(HTTPServer):
 
     def answer(self, path: str, body: bytes) -> Json:
         if path == "/v1/calls":
+            if b"\xef\xbb\xbf" in body:
+                return {"error": "BAD_REQUEST", "message": "bad JSON", "retryable": False}
             names = [call["request_id"] for call in json.loads(body)["calls"]]
             results = [self.pay("north", name) for name in names]
             for name in names:
-                self.pay("south", name)
+                if name.endswith("shared"):
+                    self.pay("south", name)
             return {"results": results}
         newest = f"2.{len(self.events)}"
         if "events" in path:
@@ -69,18 +72,19 @@ class BothTest(unittest.TestCase):
         (self.folder / "token").write_text("secret")
 
     def assert_reconciles(self, program: str, books: str, mark: str = "") -> None:
-        call = {"request_id": f"id-{len(self.ledger.events)}", "procedure": "ledger.transfer"}
+        names = [f"{len(self.ledger.events)}-{end}" for end in ("own", "shared")]
+        calls = [json.dumps({"request_id": name, "procedure": "ledger.transfer"}) for name in names]
         options = f"south/b --port {self.ledger.server_port} --token-file token --books {books}"
         done = subprocess.run(
             PROGRAMS[program] + options.split(),
-            input=(mark + json.dumps(call)).encode(),
+            input=(mark + "\n".join(calls)).encode(),
             cwd=self.folder,
             capture_output=True,
             check=False,
         )
         left = OPENING - len(self.ledger.events)
         self.assertEqual((0, ""), (done.returncode, done.stderr.decode()), program)
-        self.assertIn(f"reconciled 1 payments; the balance is {left}", done.stdout.decode())
+        self.assertIn(f"reconciled 2 payments; the balance is {left}", done.stdout.decode())
 
     def test_a_payment_under_a_grant_is_reconciled(self) -> None:
         for program in PROGRAMS:
