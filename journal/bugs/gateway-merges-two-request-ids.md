@@ -34,4 +34,4 @@ A program that really has question marks in its IDs must send those in a list of
 
 ## Found beside it
 
-The gateway lacked the nodes' settings for HTTP/2, so a long URL got an empty 431. It also answered a wrong token before the body had passed, which resets the stream, and the JDK then loses the answer. Both are fixed, and tested in the same class.
+The gateway lacked the nodes' settings for HTTP/2, so a long URL got an empty 431. It also answered a wrong token before the body had passed, which resets the stream, and the JDK then loses the answer. A first request with `Expect: 100-continue` got the change of protocol before the 100, at which the JDK fails and curl hangs; such a request now stays on HTTP/1.1. All three are tested in the same class.

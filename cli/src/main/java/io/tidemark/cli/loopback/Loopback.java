@@ -26,7 +26,9 @@ public final class Loopback {
   }
 
   public static ServerBuilder server(int port) {
-    return Server.builder().http(new InetSocketAddress(InetAddress.ofLiteral(HOST), port));
+    return Server.builder()
+        .http(new InetSocketAddress(InetAddress.ofLiteral(HOST), port))
+        .childChannelPipelineCustomizer(pipeline -> pipeline.addFirst(new UpgradeGuard()));
   }
 
   public static void start(Server server, int port) throws IOException {

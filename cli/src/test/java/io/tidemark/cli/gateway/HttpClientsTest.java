@@ -46,6 +46,11 @@ class HttpClientsTest extends GatewayFixture {
   }
 
   @Test
+  void aFirstRequestMayExpectToContinue() {
+    assertThat(ask(request(PAY, "{}").expectContinue(true)).join().body()).contains("Committed");
+  }
+
+  @Test
   void overHttp2ALongUrlIsServedAndALargeBodyHearsItsRefusal() {
     assertThat(ask(request(PAY, "{}")).join().version()).isEqualTo(HttpClient.Version.HTTP_2);
     String key = "%C3%BC".repeat(500);
