@@ -313,9 +313,8 @@ public final class Admin {
   }
 
   private AdminReply send(Route route, ReportActRequest.Builder report) {
-    return dispatcher.call(
-        new Query<>(
-            route, Request.newBuilder().setReportAct(report), (reply, from) -> reply.getAdmin()));
+    Request.Builder request = asOneAct(Request.newBuilder().setReportAct(report));
+    return dispatcher.call(new Query<>(route, request, (reply, from) -> reply.getAdmin()));
   }
 
   /**
@@ -349,7 +348,12 @@ public final class Admin {
   }
 
   private String command(Route route, Request.Builder request) {
-    return dispatcher.call(new AdminCommand(route, request));
+    return dispatcher.call(new AdminCommand(route, asOneAct(request)));
+  }
+
+  /** However many nodes it is sent to, the audit trail gets one row. */
+  private static Request.Builder asOneAct(Request.Builder request) {
+    return request.setActId(Wire.bytes(RequestIds.next(System.currentTimeMillis())));
   }
 
   private static Query<NodeStatus> statusOf(Route route) {

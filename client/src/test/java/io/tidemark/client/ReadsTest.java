@@ -56,6 +56,18 @@ class ReadsTest extends ClientFixture {
   }
 
   @Test
+  void eachAttemptOfAnActHasItsIdAndTheNextActAnother() throws Exception {
+    Runnable report = () -> client.admin().reportAct("cert_issue", "{}");
+    var _ = CompletableFuture.runAsync(report);
+    Request first = n3.take();
+    n3.refuse(first, TidemarkException.overloaded("busy", Duration.ZERO));
+    assertThat(takeLater(n3).getActId()).isNotEmpty().isEqualTo(first.getActId());
+
+    var _ = CompletableFuture.runAsync(report);
+    assertThat(n3.take().getActId()).isNotEqualTo(first.getActId());
+  }
+
+  @Test
   void aRelayedHistoryOrListOfTablesIsOfAVersionWithTheClientsOwnWrite() throws Exception {
     var outcome = client.writeAsync(put());
     n3.answer(n3.take(), "1.5", TxStatus.COMMITTED);

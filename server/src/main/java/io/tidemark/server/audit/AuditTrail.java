@@ -2,16 +2,24 @@ package io.tidemark.server.audit;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.Hashing;
+import io.tidemark.api.Bytes;
+import io.tidemark.api.Json;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.store.txn.audit.Act;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sees each of a node's acts into the audit trail. An act is on the node's disk before it begins,
@@ -23,6 +31,9 @@ public final class AuditTrail {
   static final String INTERRUPTED = "unknown: the node stopped before it answered";
 
   private static final int ROWS_PER_WRITE = 64;
+
+  /** How far a caller's date may be from this node's, and so the most that it can falsify. */
+  private static final long MOST_SKEW_MILLIS = 60_000;
 
   /** The cluster's table of acts, as this node reaches it. */
   public interface Committer {
@@ -61,8 +72,32 @@ public final class AuditTrail {
     waiting.keySet().forEach(key -> ended.put(key, new CompletableFuture<>()));
   }
 
+  /**
+   * The same for an attempt that other nodes may get too. They all give it the date of its ID and
+   * the same key, unless that date is far off. An ID covers only the same act of the same caller.
+   */
+  public synchronized Begun begin(Act act, Bytes id) {
+    long millis = RequestId.dateMillis(id);
+    if (Math.abs(act.at().toEpochMilli() - millis) > MOST_SKEW_MILLIS) {
+      return begin(act);
+    }
+    Act dated = act.begunAt(Instant.ofEpochMilli(millis));
+    List<@Nullable String> identity =
+        Arrays.asList(
+            id.asUtf8(), act.certificate(), act.act(), act.details(), act.detailsSha256());
+    // The whole hash, or a caller could find a harmless act with the key of one that it would hide.
+    String key =
+        Act.keyPrefix(dated.at()) + "/" + Hashing.sha256().hashBytes(Json.write(identity).array());
+    // An earlier attempt that is still open here may yet be refused, and take its row with it.
+    return waiting.containsKey(key) ? begin(act) : begin(dated, key);
+  }
+
   /** Notes an act that is about to be done, or refuses it with {@code OVERLOADED}. */
   public synchronized Begun begin(Act act) {
+    return begin(act, act.key(random.nextLong()));
+  }
+
+  private Begun begin(Act act, String key) {
     if (waiting.values().stream().filter(other -> other.by().equals(act.by())).count()
         >= MOST_WAITING_PER_IDENTITY) {
       throw TidemarkException.overloaded(
@@ -70,7 +105,6 @@ public final class AuditTrail {
               .formatted(act.by()),
           Duration.ofSeconds(1));
     }
-    String key = act.key(random.nextLong());
     waiting.put(key, act.withOutcome(INTERRUPTED));
     return new Begun(key, act, CompletableFuture.runAsync(this::save, thread));
   }

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import java.util.List;
+import io.tidemark.api.RequestId;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditTrailTest implements AuditTrail.Committer {
@@ -76,6 +78,27 @@ class AuditTrailTest implements AuditTrail.Committer {
 
     assertThat(committed).isDone();
     assertThat(writes).isOne();
+  }
+
+  @Test
+  void anActThatIsSentToTwoNodesHasOneRowAndItsIdHidesNoOtherAct(@TempDir Path otherDisk) {
+    Act act = actBy("ada").begunAt(Instant.parse("2030-01-31T08:00:00Z"));
+    Bytes id = RequestId.uuid7(act.at().toEpochMilli() - 50, 1, 2);
+    AuditTrail first = start();
+    data = otherDisk;
+    AuditTrail second = start();
+
+    var _ = first.end(first.begin(act, id), "done");
+    Act later = act.begunAt(act.at().plusSeconds(30));
+    assertThat(second.end(second.begin(later, id), "done again")).isDone();
+    assertThat(table.values()).extracting(Act::outcome).containsExactly("done");
+
+    var another = new Act(act.at(), "ada", "admin", act.certificate(), "n", "x", "{}", null, null);
+    Act muchLater = act.begunAt(act.at().plusSeconds(61));
+    for (Act each : List.of(another, muchLater)) {
+      var _ = second.end(second.begin(each, id), "done");
+    }
+    assertThat(table.values()).hasSize(3).contains(muchLater.withOutcome("done"));
   }
 
   @Test

@@ -28,6 +28,7 @@ import io.tidemark.server.provenance.RowChain;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.audit.Act;
+import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.ReportActRequest;
@@ -90,7 +91,8 @@ public final class AuditedRequests implements AutoCloseable {
     if (!isAct(origin, request)) {
       return work.get();
     }
-    AuditTrail.Begun begun = trail.begin(actOf(origin.caller(), request));
+    AuditTrail.Begun begun =
+        trail.begin(actOf(origin.caller(), request), Wire.bytes(request.getActId()));
     return briefly(begun.noted())
         .thenComposeAsync(_ -> work.get(), origin.mailbox()::post)
         .whenComplete((_, thrown) -> noteFailure(begun, thrown))

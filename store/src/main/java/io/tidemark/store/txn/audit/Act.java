@@ -68,6 +68,10 @@ public record Act(
     return Hashing.sha256().hashBytes(details.array());
   }
 
+  public Act begunAt(Instant time) {
+    return new Act(time, by, role, certificate, node, act, details, detailsSha256, outcome);
+  }
+
   public Act withOutcome(String text) {
     return new Act(at, by, role, certificate, node, act, details, detailsSha256, text);
   }

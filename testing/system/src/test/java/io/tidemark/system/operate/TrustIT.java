@@ -95,8 +95,7 @@ class TrustIT {
       rotationFromAnOldCopy = shell.run("tidemark key rotate --dir stale");
       shell.ok("tidemark put --dir c notes k after-the-rotation");
       shell.ok("tidemark backup --dir c late");
-      // A client of several nodes resends to another if one is slow, and each records the request.
-      shell.ok("tidemark export --dir c --as eve --node a-1 extract");
+      shell.ok("tidemark export --dir c --as eve extract");
       trail = trailOf("c", "export");
       shell.ok("tidemark archive sync --dir c");
     }
