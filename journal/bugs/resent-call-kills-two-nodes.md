@@ -20,11 +20,13 @@ That holds for queries too. A procedure that always ends its node never answers,
 | Wait 2 s from the call's sending | Starved, `hog` takes longer than that to be named |
 | Wait so before any call is resent | Each payment on a lost node would wait 2 s, where it now waits about 50 ms |
 
-**What is left.** A procedure that is usually quick, and fills the heap beyond stopping only for some arguments, is resent as quickly as a payment. The client could also hold back a call that its node has had for long while it still spoke.
-That was not built: the writes that a follower holds through an election look the same, and it would not help if the node fell silent first. A node that is paused for over 2 s in mid-run cannot be told from a dead one at all.
+**A second fix.** A procedure that is usually quick, and fills the heap only for some arguments, was still resent as quickly as a payment. Now a call also stays if its node has spoken 250 ms or more after it was sent, and later than answers usually come.
+That was rejected at first, since the writes that a follower holds through an election look the same. So it does not apply if that node's leader has changed since, and only to the four oldest calls: of a hundred long calls, nearly all are only waiting.
+
+**What is left.** If the node falls silent as the run begins, the client sees exactly what it sees when a payment meets a paused node, and must resend both or neither. No rule in the client can mend that without making each such payment wait 2 s. A node that is paused for over 2 s in mid-run cannot be told from a dead one at all.
 
 **Tests.** `SchedulingTest.aProcedureThatHasNeverAnsweredIsNotStartedBesideAStarvedNodesRun` and `aCallLeavesAFrozenNodeAtOnceIfItsProcedureHasAnsweredAndOtherwiseAfterTwoSeconds` run on simulated time, and fail without the fix.
-`aLongCallOfAUsuallyQuickProcedureIsNotStartedBesideAStarvedNodesRun` is expected to fail.
+`aLongCallOfAUsuallyQuickProcedureIsNotStartedBesideAStarvedNodesRun` and `LeavingTest.ofManyCallsThatASilentNodeHasHadForLongOnlyAFewStayWithIt` show the second fix, which has not been tried on starved nodes. `norIsOneWhoseStarvedNodeFallsSilentAsTheRunBegins` is expected to fail.
 
 **On real nodes.** Three nodes shared three cores with 24 to 96 busy loops, and `hog` was called seven times with each client. The earlier one ended two or three nodes in three of those calls, and this one ended one node each time.
 With 48 loops the call was named only 0.4 to 0.9 s before its time limit, at which `hog` ends its node. On a machine that is slower still, it would die unnamed and be pardoned once.

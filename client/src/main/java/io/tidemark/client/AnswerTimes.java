@@ -258,8 +258,10 @@ final class AnswerTimes {
   }
 
   private boolean isWorthAMove(Link home, Link other, long delayNanos) {
+    // A node that commits nothing reports no wait, just as an idle one does.
+    boolean seemsToCommit = waitNanos(other) > 0 || other.writesShunnedNanos == 0;
     long gainNanos = gainNanos(home, other);
-    if (mayReturnTo(other) && gainNanos > -NOISE_NANOS / 2) {
+    if (mayReturnTo(other) && seemsToCommit && gainNanos > -NOISE_NANOS / 2) {
       return true;
     }
     long pullNanos = isAvoided(other) ? -URGENT_NANOS : MOST_PULL_NANOS;

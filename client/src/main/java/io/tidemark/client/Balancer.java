@@ -26,6 +26,11 @@ final class Balancer implements AnswerTimes.Choice {
 
   private static final long SHUN_NANOS = SECONDS.toNanos(1);
 
+  /** A node that goes on failing writes, while others commit, is shunned so many times longer. */
+  private static final int SHUN_GROWTH = 6;
+
+  private static final long LONGEST_SHUN_NANOS = SECONDS.toNanos(216);
+
   /** How long a call that wants a certain node waits for the client's first dial of it. */
   private static final long FIRST_DIAL_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -459,9 +464,15 @@ final class Balancer implements AnswerTimes.Choice {
    */
   void shun(Link link, Operation<?> refused) {
     link.shunnedUntilNanos = alarm.now() + SHUN_NANOS;
-    if (refused.isWrite()) {
-      link.refusesWritesUntilNanos = link.shunnedUntilNanos;
+    if (!refused.isWrite()) {
+      return;
     }
+    if (!lateness.hasAnsweredLately(alarm.now()) || link.writesShunnedNanos == 0) {
+      link.writesShunnedNanos = SHUN_NANOS;
+    } else if (alarm.now() >= link.refusesWritesUntilNanos) {
+      link.writesShunnedNanos = Math.min(SHUN_GROWTH * link.writesShunnedNanos, LONGEST_SHUN_NANOS);
+    }
+    link.refusesWritesUntilNanos = alarm.now() + link.writesShunnedNanos;
   }
 
   /** Whether the node has lost the leader that others have, so that what it holds is stranded. */

@@ -18,12 +18,23 @@ final class Lateness {
   private static final long ELECTION_GRACE_NANOS = MILLISECONDS.toNanos(200);
 
   private static final long ELECTION_NANOS = SECONDS.toNanos(1);
+
+  /** With {@link #FIRST_NANOS} before the ping, a silent node is left within a second. */
+  private static final long LONGEST_PING_GRACE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A slow link takes this long for a byte, and its node is silent until a request is whole. */
+  private static final long SLOW_BYTE_NANOS = 1_000;
+
   private static final int MOST_DOUBLINGS = 6;
   private static final long HALVING_NANOS = SECONDS.toNanos(1);
+  private static final long LATELY_NANOS = SECONDS.toNanos(2);
 
   private long meanNanos;
   private long deviationNanos;
   private long leastNanos = FIRST_NANOS;
+  private long longestSampleNanos;
+  private long roundBeganAtNanos = -1;
+  private long answeredAtNanos = -LATELY_NANOS;
   private int doublings;
   private long doubledAtNanos;
   private long electionUntilNanos;
@@ -36,6 +47,22 @@ final class Lateness {
   /** After this long, an answer is overdue. */
   long timeoutNanos() {
     return meanNanos == 0 ? FIRST_NANOS : expectedNanos();
+  }
+
+  /** After this long without a byte, a node is pinged. It answers that however long writes take. */
+  long quietNanos(int largestRequestBytes) {
+    return Math.min(timeoutNanos(), FIRST_NANOS + SLOW_BYTE_NANOS * largestRequestBytes);
+  }
+
+  /** How long it then has for its pong. */
+  long pingGraceNanos(long roundTripNanos, long nowNanos) {
+    long longestNanos = Math.max(LONGEST_PING_GRACE_NANOS, LEAST_GRACE_NANOS + 2 * roundTripNanos);
+    return Math.min(graceNanos(roundTripNanos, nowNanos), longestNanos);
+  }
+
+  /** Whether some node has just committed a write of this client's. */
+  boolean hasAnsweredLately(long nowNanos) {
+    return nowNanos - answeredAtNanos < LATELY_NANOS;
   }
 
   /** About what an answer takes when nothing queues. */
@@ -64,13 +91,22 @@ final class Lateness {
     electionUntilNanos = nowNanos + ELECTION_NANOS;
   }
 
-  /** A stall counts as no more than overdue, so that it is soon forgotten. */
-  void answered(long waitNanos) {
+  /**
+   * A stall counts as no more than overdue, so that it is soon forgotten. Each of its answers
+   * raises that bound for the next, so there is also one for the round trip.
+   */
+  void answered(long sentAtNanos, long nowNanos) {
+    long waitNanos = nowNanos - sentAtNanos;
+    answeredAtNanos = nowNanos;
     if (meanNanos == 0) {
       meanNanos = Math.min(Math.max(1, waitNanos), FIRST_NANOS);
     }
     leastNanos = Math.min(waitNanos, leastNanos);
-    long errorNanos = Math.min(waitNanos, timeoutNanos()) - meanNanos;
+    if (sentAtNanos >= roundBeganAtNanos) {
+      roundBeganAtNanos = nowNanos;
+      longestSampleNanos = Math.max(FIRST_NANOS, 2 * timeoutNanos());
+    }
+    long errorNanos = Math.min(Math.min(waitNanos, timeoutNanos()), longestSampleNanos) - meanNanos;
     meanNanos += errorNanos / 16;
     deviationNanos += (Math.abs(errorNanos) - deviationNanos) / 16;
   }

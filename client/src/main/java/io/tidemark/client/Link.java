@@ -94,6 +94,9 @@ final class Link implements Environment.Listener {
   /** The same for writes, because it could not take one. */
   long refusesWritesUntilNanos;
 
+  /** How long that lasted the last time. Zero once a write has succeeded here since. */
+  long writesShunnedNanos;
+
   /** Whether all that it holds has been queued to go elsewhere too. */
   boolean left;
 
@@ -131,6 +134,12 @@ final class Link implements Environment.Listener {
   private int failedDials;
   private long dialAtNanos;
   private long quietSinceNanos;
+  private long heardAtNanos;
+  private long leaderChangedAtNanos;
+
+  /** Of the requests since it last owed no answer. */
+  private int largestRequestBytes;
+
   private long pingedAtNanos = Alarm.NEVER;
   private long nextPingNanos;
   private boolean overdue;
@@ -248,6 +257,17 @@ final class Link implements Environment.Listener {
     return overdue;
   }
 
+  /** For how long the node is known to have had this attempt, with no election to explain that. */
+  long heldNanos(Operation<?> operation) {
+    if (!equals(operation.link) || operation.tag == Outstanding.PUSHED) {
+      return 0;
+    }
+    long sentAtNanos = exchange().outstanding.sentAtNanos(operation.tag);
+    return sentAtNanos < leaderChangedAtNanos || leadership.getLeader().isEmpty()
+        ? 0
+        : Math.max(0, heardAtNanos - sentAtNanos);
+  }
+
   boolean owesAnswer() {
     return exchange != null
         && (awaited || pingedAtNanos != Alarm.NEVER || !exchange.outstanding.isEmpty());
@@ -317,7 +337,9 @@ final class Link implements Environment.Listener {
   private void expect(Operation<?> operation) {
     if (exchange().outstanding.isEmpty()) {
       quietSinceNanos = alarm.now();
+      largestRequestBytes = 0;
     }
+    largestRequestBytes = Math.max(largestRequestBytes, operation.bytes);
     operation.link = this;
     if (left) {
       left = false;
@@ -393,13 +415,14 @@ final class Link implements Environment.Listener {
 
   private void watchForSilence() {
     if (pingedAtNanos == Alarm.NEVER) {
-      if (!alarm.isDue(Math.max(nextPingNanos, quietSinceNanos + lateness.timeoutNanos()))) {
+      long quietNanos = lateness.quietNanos(largestRequestBytes);
+      if (!alarm.isDue(Math.max(nextPingNanos, quietSinceNanos + quietNanos))) {
         return;
       }
       pingedAtNanos = alarm.now();
       ping();
     }
-    if (alarm.isDue(pingedAtNanos + lateness.graceNanos(roundTripNanos, alarm.now()))) {
+    if (alarm.isDue(pingedAtNanos + lateness.pingGraceNanos(roundTripNanos, alarm.now()))) {
       state = State.SILENT;
       owner.changed();
       owner.lostTouch();
@@ -441,6 +464,7 @@ final class Link implements Environment.Listener {
   @Override
   public void received(ServerMessage message) {
     alarm.advance();
+    heardAtNanos = alarm.now();
     quietSinceNanos = alarm.now();
     pingedAtNanos = Alarm.NEVER;
     if (state != State.OPEN || message.hasWelcome() || message.getPong() != 0) {
@@ -522,6 +546,7 @@ final class Link implements Environment.Listener {
   private void follow(Leadership news) {
     if (news.getTerm() != leadership.getTerm()
         || !news.getLeader().equals(leadership.getLeader())) {
+      leaderChangedAtNanos = alarm.now();
       exchange().heads.show();
       owner.changed();
       if (!leadership.getLeader().isEmpty()) {
@@ -565,13 +590,13 @@ final class Link implements Environment.Listener {
 
   private void timeWrite(long sentAtNanos, boolean succeeded) {
     endGrace();
+    writesShunnedNanos = succeeded ? 0 : writesShunnedNanos;
     environment.writeAnswered(alarm.now() - sentAtNanos);
     if (exchange().writeAnswered(sentAtNanos, alarm.now()) && succeeded) {
-      long waitNanos = alarm.now() - sentAtNanos;
-      if (waitNanos <= lateness.timeoutNanos()) {
+      if (alarm.now() - sentAtNanos <= lateness.timeoutNanos()) {
         owner.punctual();
       }
-      lateness.answered(waitNanos);
+      lateness.answered(sentAtNanos, alarm.now());
     }
   }
 
@@ -595,6 +620,8 @@ final class Link implements Environment.Listener {
     pingedAtNanos = Alarm.NEVER;
     outdoneAtNanos = Alarm.NEVER;
     overdue = false;
+    writesShunnedNanos = 0;
+    refusesWritesUntilNanos = Math.min(refusesWritesUntilNanos, alarm.now() + MAX_RETRY_NANOS);
     owner.changed();
     if (ended != null) {
       ended.connection.close();

@@ -63,6 +63,14 @@ abstract class Operation<T> {
   /** An attempt has succeeded after the operation had ended. */
   void succeededTooLate(Reply reply, Link from) {}
 
+  /** An attempt has failed after the operation had ended. */
+  void failedTooLate(TidemarkException error) {}
+
+  /** Whether this final error waits for the answers to attempts that were left on other nodes. */
+  boolean awaitsEarlierAttempts(TidemarkException error) {
+    return false;
+  }
+
   /** What the failure of an attempt means for the operation. */
   TidemarkException meaning(TidemarkException error) {
     return error;

@@ -11,6 +11,7 @@ import io.tidemark.wire.v1.Reply;
 import io.tidemark.wire.v1.Welcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +39,13 @@ final class Scheduler implements Link.Owner {
    * So a call of a procedure that has never answered stays this long with a node that seems lost,
    * and may only be short of processor time. See journal/bugs/resent-call-kills-two-nodes.md.
    */
-  private static final long UNTRIED_STAYS_NANOS = SECONDS.toNanos(2);
+  private static final long SUSPECT_STAYS_NANOS = SECONDS.toNanos(2);
+
+  /** So does a call that its node has had this long, which may be such a run. */
+  private static final long LONG_CALL_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Of many long calls, all but the first few only wait. */
+  private static final int MOST_LONG_CALLS = 4;
 
   private final Allowance allowance;
   private final Alarm alarm;
@@ -215,6 +222,7 @@ final class Scheduler implements Link.Owner {
       for (Link link : nodes.links()) {
         link.shunnedUntilNanos = 0;
         link.refusesWritesUntilNanos = 0;
+        link.writesShunnedNanos = 0;
       }
       retries.releaseAll(enqueue);
       lateness.forgetLeast();
@@ -262,7 +270,9 @@ final class Scheduler implements Link.Owner {
       operation.link = null;
     }
     if (operation.ended) {
-      if (!reply.hasFailure()) {
+      if (reply.hasFailure()) {
+        failedTooLate(link, operation, Wire.exception(reply.getFailure()));
+      } else {
         operation.succeededTooLate(reply, link);
       }
     } else if (reply.hasFailure()) {
@@ -279,6 +289,8 @@ final class Scheduler implements Link.Owner {
     if (link.equals(operation.link)) {
       requeue(link, operation);
       operation.link = null;
+    } else if (operation.link == null && !operation.waiting && !operation.ended) {
+      enqueue(operation); // Its refusal was waiting for this attempt.
     }
   }
 
@@ -292,15 +304,31 @@ final class Scheduler implements Link.Owner {
     if (!balancer.isStranded(link)) {
       lateness.resent(alarm.now());
     }
-    long untriedLeaveAtNanos = link.lostSinceNanos + UNTRIED_STAYS_NANOS;
+    long suspectsLeaveAtNanos = link.lostSinceNanos + SUSPECT_STAYS_NANOS;
+    List<Operation<?>> longCalls = longCalls(link);
     link.forEachAttempt(
         operation -> {
-          if (tried.contains(operation.procedure()) || alarm.isDue(untriedLeaveAtNanos)) {
-            requeue(link, operation);
+          boolean isSuspect =
+              !tried.contains(operation.procedure()) || longCalls.contains(operation);
+          if (isSuspect && !alarm.isDue(suspectsLeaveAtNanos)) {
+            link.leaveAgainAtNanos = suspectsLeaveAtNanos;
           } else {
-            link.leaveAgainAtNanos = untriedLeaveAtNanos;
+            requeue(link, operation);
           }
         });
+  }
+
+  private List<Operation<?>> longCalls(Link link) {
+    long longNanos = Math.max(LONG_CALL_NANOS, lateness.timeoutNanos());
+    List<Operation<?>> calls = new ArrayList<>();
+    link.forEachAttempt(
+        operation -> {
+          if (!operation.procedure().isEmpty() && link.heldNanos(operation) >= longNanos) {
+            calls.add(operation);
+          }
+        });
+    calls.sort(Comparator.comparingLong(call -> -link.heldNanos(call)));
+    return calls.subList(0, Math.min(calls.size(), MOST_LONG_CALLS));
   }
 
   private void requeue(Link from, Operation<?> operation) {
@@ -395,11 +423,22 @@ final class Scheduler implements Link.Owner {
     if (operation.link != null && (mayMend || operation.isWrite())) {
       return; // A later attempt is open, and will decide.
     }
-    if (!mayMend) {
+    if (!mayMend && !operation.awaitsEarlierAttempts(error)) {
       fail(operation, error);
-    } else if (!operation.waiting) {
+    } else if (mayMend && !operation.waiting) {
       operation.waiting = true;
       retries.add(operation, error);
+    }
+  }
+
+  /** A node that gives up on a write which another has committed is to blame for that. */
+  private void failedTooLate(Link link, Operation<?> operation, TidemarkException failure) {
+    operation.failedTooLate(failure);
+    if (operation.isWrite()
+        && failure.code().retryable()
+        && !operation.future.isCompletedExceptionally()) {
+      balancer.shun(link, operation);
+      changed();
     }
   }
 

@@ -5,7 +5,10 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -29,7 +32,8 @@ final class Transactor {
   /** Null if the ID is a new one. */
   private final @Nullable EarlierCall earlierCall;
 
-  private volatile boolean inDoubt;
+  /** For each try that ended as unknown, whether it turns out to have had no effect. */
+  private final List<CompletableFuture<Boolean>> doubts = new ArrayList<>();
 
   /** How to find what an earlier call under the ID did, each step within a timeout. */
   record EarlierCall(
@@ -63,10 +67,10 @@ final class Transactor {
         if (!lostRace
             || waitNanos >= TimeUnit.NANOSECONDS.convert(left.get())
             || !sleep(waitNanos)) {
-          throw inDoubt ? unknown(error) : error;
+          throw isInDoubt() ? unknown(error) : error;
         }
       } catch (Throwable thrown) {
-        if (inDoubt) {
+        if (isInDoubt()) {
           throw unknown(thrown);
         }
         throw thrown;
@@ -81,7 +85,7 @@ final class Transactor {
   private @Nullable Outcome earlierOutcome(Throwable thrown, @Nullable TxId read) {
     boolean isRolledBack =
         thrown instanceof TidemarkException e && e.code() == ErrorCode.ROLLED_BACK;
-    if (earlierCall == null || inDoubt || isRolledBack || Notice.in(thrown) != null) {
+    if (earlierCall == null || isRolledBack || Notice.in(thrown) != null || isInDoubt()) {
       return null;
     }
     boolean isUndone;
@@ -123,19 +127,40 @@ final class Transactor {
       }
       return earlier;
     }
-    var operation =
-        new WriteOperation.UntilCommitted(identified.replacedBy(tx.toCommit()), dispatcher);
+    var operation = new WriteOperation.Try(identified.replacedBy(tx.toCommit()), dispatcher);
     try {
       return dispatcher.await(dispatcher.submit(operation, left.get()));
     } catch (TidemarkException error) {
       TidemarkException last = operation.lastError;
       if (error.code() == ErrorCode.UNKNOWN && last != null && last.code() == ErrorCode.CONFLICT) {
-        inDoubt = true;
+        doubts.add(operation.hadNoEffect);
         throw last;
       }
-      inDoubt |= error.code() == ErrorCode.UNKNOWN;
+      if (error.code() == ErrorCode.UNKNOWN) {
+        doubts.add(CompletableFuture.completedFuture(false));
+      }
       throw error;
     }
+  }
+
+  /** Waits, within the timeout, for the nodes that still hold attempts of earlier tries. */
+  private boolean isInDoubt() {
+    if (doubts.stream().anyMatch(doubt -> !doubt.getNow(true))) {
+      return true;
+    }
+    for (CompletableFuture<Boolean> hadNoEffect : doubts) {
+      if (!hadNoEffect.isDone()) {
+        dispatcher.later(left.get(), () -> hadNoEffect.complete(false));
+      }
+      try {
+        if (!dispatcher.await(hadNoEffect)) {
+          return true;
+        }
+      } catch (TidemarkException interrupted) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The caller gets this in place of the error, so a notice in that is owed again. */

@@ -67,6 +67,11 @@ abstract class WriteOperation<T> extends Operation<T> {
     unaccounted |= error.code() == ErrorCode.UNKNOWN;
   }
 
+  @Override
+  boolean awaitsEarlierAttempts(TidemarkException error) {
+    return !unaccounted && openAttempts > 0;
+  }
+
   /** A refusal speaks for its own attempt only: an earlier one may have met another state. */
   @Override
   TidemarkException verdict(TidemarkException error) {
@@ -88,7 +93,7 @@ abstract class WriteOperation<T> extends Operation<T> {
   }
 
   /** Ends with a Committed outcome. An attempt that became Invalid is sent again. */
-  static final class UntilCommitted extends WriteOperation<Outcome> {
+  static class UntilCommitted extends WriteOperation<Outcome> {
     UntilCommitted(Write write, Dispatcher dispatcher) {
       super(write.request(Wait.WAIT_COMMITTED), dispatcher);
     }
@@ -104,6 +109,54 @@ abstract class WriteOperation<T> extends Operation<T> {
         case INVALID -> throw TidemarkException.unavailable(outcome.id() + " became Invalid");
         case PENDING -> throw stillPending();
       };
+    }
+  }
+
+  /**
+   * One try of a transaction. A conflict ends it at once, so that the next try need not wait for a
+   * node that was left.
+   */
+  static final class Try extends UntilCommitted {
+    /** After a failure: whether every attempt has been refused, once that is known. */
+    final CompletableFuture<Boolean> hadNoEffect = new CompletableFuture<>();
+
+    Try(Write write, Dispatcher dispatcher) {
+      super(write, dispatcher);
+    }
+
+    @Override
+    boolean awaitsEarlierAttempts(TidemarkException error) {
+      return error.code() != ErrorCode.CONFLICT && super.awaitsEarlierAttempts(error);
+    }
+
+    @Override
+    void failed(TidemarkException error) {
+      super.failed(error);
+      if (error.code() == ErrorCode.UNKNOWN) {
+        hadNoEffect.complete(false);
+      }
+    }
+
+    @Override
+    void abandoned() {
+      super.abandoned();
+      hadNoEffect.complete(false);
+    }
+
+    @Override
+    void succeededTooLate(Reply reply, Link from) {
+      if (Wire.status(reply.getWrite().getStatus()) != TxStatus.INVALID) {
+        hadNoEffect.complete(false);
+      } else if (openAttempts == 0) {
+        hadNoEffect.complete(true);
+      }
+    }
+
+    @Override
+    void failedTooLate(TidemarkException error) {
+      if (error.code() == ErrorCode.UNKNOWN || openAttempts == 0) {
+        hadNoEffect.complete(error.code() != ErrorCode.UNKNOWN);
+      }
     }
   }
 

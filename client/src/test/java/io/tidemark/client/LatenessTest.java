@@ -11,11 +11,11 @@ class LatenessTest {
   void anOverloadsWaitsAreNotTakenForTheWayToANewLeader() {
     var lateness = new Lateness();
     for (int i = 0; i < 1000; i++) {
-      lateness.answered(SECONDS.toNanos(2));
+      lateness.answered(SECONDS.toNanos(2L * i), SECONDS.toNanos(2L * i + 2));
     }
 
     lateness.forgetLeast();
-    lateness.answered(SECONDS.toNanos(2));
+    lateness.answered(SECONDS.toNanos(2000), SECONDS.toNanos(2002));
 
     assertThat(lateness.leastNanos()).isLessThan(MILLISECONDS.toNanos(300));
   }

@@ -169,6 +169,9 @@ final class ModelCluster implements Environment {
     /** Whether it reports the wait of its last write, as a real node does its mean. */
     boolean timesWrites;
 
+    /** What it answers to writes in place of committing them. */
+    Optional<TidemarkException> refusal = Optional.empty();
+
     boolean balanced;
     boolean showsHeads = true;
     boolean votes = true;
@@ -370,6 +373,8 @@ final class ModelCluster implements Environment {
         last.addReplies(reply.setGet(GetReply.newBuilder().addAllValues(absent)));
       } else if (request.hasQuery()) {
         last.addReplies(reply.setQuery(QueryReply.getDefaultInstance()));
+      } else if (node.refusal.isPresent()) {
+        last.addReplies(reply.setFailure(Wire.failure(node.refusal.get())));
       } else if (request.getWrite().getWait() == Wait.WAIT_PENDING) {
         reply.setWrite(write.setStatus(Status.STATUS_PENDING));
         push(ServerMessage.newBuilder().addReplies(reply));

@@ -302,9 +302,6 @@ class SchedulingTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A long call of a procedure that has answered before is resent while it runs",
-      failsWith = "attempts of the long call")
   void aLongCallOfAUsuallyQuickProcedureIsNotStartedBesideAStarvedNodesRun() {
     warmUp(cluster.client());
     var _ = call("hog", false);
@@ -312,6 +309,24 @@ class SchedulingTest {
     home.requests.clear();
 
     assertThat(attemptsOfALongCallOnAStarvedNode(false)).as("attempts of the long call").isOne();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A call of a procedure that has answered before leaves a node that is silent at once",
+      failsWith = "attempts of the long call")
+  void norIsOneWhoseStarvedNodeFallsSilentAsTheRunBegins() {
+    warmUp(cluster.client());
+    var _ = call("hog", false);
+    cluster.run(50);
+    home.requests.clear();
+
+    home.stall();
+    home.freeze();
+    var _ = call("hog", false);
+    cluster.run(200);
+
+    assertThat(attempts()).as("attempts of the long call").isOne();
   }
 
   private int attemptsOfALongCallOnAStarvedNode(boolean isQuery) {

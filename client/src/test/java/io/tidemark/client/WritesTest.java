@@ -21,11 +21,14 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WritesTest extends ClientFixture {
   /** Java would encode either half as a question mark, and so make one ID or key of three. */
@@ -121,7 +124,7 @@ class WritesTest extends ClientFixture {
 
   @Test
   void aRefusalDoesNotSpeakForAnEarlierAttempt() throws Exception {
-    connect(allNodes());
+    connect(allNodes().timeout(Duration.ofSeconds(10)));
     var refused = client.writeAsync(put());
     n3.refuse(n3.take(), TidemarkException.forbidden("no"));
     assertThat(failure(refused)).isEqualTo(ErrorCode.FORBIDDEN);
@@ -130,18 +133,19 @@ class WritesTest extends ClientFixture {
     n3.take();
     n2.announce(2, "n2");
     n2.refuse(takeLater(n2), new TidemarkException(ErrorCode.TOO_LARGE, "the range has grown"));
-    assertThat(failure(inDoubt)).isEqualTo(ErrorCode.UNKNOWN);
+    assertThat(failureLater(inDoubt)).isEqualTo(ErrorCode.UNKNOWN);
   }
 
   @Test
   void anUnknownWriteIsNotGivenTheIdOfAnotherRequest() throws Exception {
-    connect(allNodes());
+    connect(allNodes().timeout(Duration.ofSeconds(10)));
     var inDoubt = client.writeAsync(put());
     n3.take();
     n2.announce(2, "n2");
     n2.refuse(
         takeLater(n2),
         TidemarkException.about(ErrorCode.REQUEST_ID_REUSED, new TxId(1, 7), "taken"));
+    clock.passUntil(inDoubt::isDone);
 
     var error = (TidemarkException) inDoubt.handle((_, thrown) -> thrown).get();
     assertThat(error.code()).isEqualTo(ErrorCode.UNKNOWN);
@@ -270,13 +274,49 @@ class WritesTest extends ClientFixture {
     connect(allNodes());
     var outcome =
         CompletableFuture.supplyAsync(() -> client.transact("ref-1", tx -> tx.put("t", KEY, KEY)));
-    assertThat(n3.take().getWrite().getRequestId().toStringUtf8()).isEqualTo("ref-1");
+    Request first = n3.take();
+    assertThat(first.getWrite().getRequestId().toStringUtf8()).isEqualTo("ref-1");
     n2.announce(2, "n2");
     n2.refuse(takeLater(n2), new TidemarkException(ErrorCode.CONFLICT, "k changed"));
     n2.refuse(n2.take(), TidemarkException.forbidden("no"));
+    n3.refuse(first, new TidemarkException(ErrorCode.UNKNOWN, "it has lost its leader"));
 
     assertThat(failure(outcome)).isEqualTo(ErrorCode.UNKNOWN);
     assertThat(outcome.exceptionNow()).hasMessageContaining("request \"ref-1\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTransactionThatGivesUpAwaitsTheAttemptThatItHasLeftBehind(boolean commits)
+      throws Exception {
+    connect(allNodes());
+    var gaveUp = new IllegalStateException("too many conflicts");
+    var runs = new AtomicInteger();
+    var outcome =
+        CompletableFuture.supplyAsync(
+            () ->
+                client.transact(
+                    tx -> {
+                      tx.put("t", KEY, KEY);
+                      if (runs.incrementAndGet() == 2) {
+                        throw gaveUp;
+                      }
+                    }));
+    Request first = n3.take();
+    n2.announce(2, "n2");
+    var conflict = new TidemarkException(ErrorCode.CONFLICT, "k changed");
+    n2.refuse(takeLater(n2), conflict);
+    while (runs.get() < 2) {
+      Thread.sleep(5);
+    }
+
+    if (commits) {
+      n3.answer(first, "1.5", TxStatus.COMMITTED);
+      assertThat(failure(outcome)).isEqualTo(ErrorCode.UNKNOWN);
+    } else {
+      n3.refuse(first, conflict);
+      assertThatThrownBy(outcome::join).cause().isSameAs(gaveUp);
+    }
   }
 
   @Test

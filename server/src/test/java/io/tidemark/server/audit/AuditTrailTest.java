@@ -5,18 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Principal;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.Role;
 import io.tidemark.log.disk.FileDisk;
 import io.tidemark.store.txn.audit.Act;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.tidemark.api.RequestId;
 import org.junit.jupiter.api.io.TempDir;
 
 class AuditTrailTest implements AuditTrail.Committer {

@@ -1,7 +1,6 @@
 package io.tidemark.system.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,7 +19,6 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -106,7 +104,7 @@ class GatewayIT {
             "GET /v1/none/events",
             "GET /v1/none")) {
       String[] words = (request + " ").split(" ", 3);
-      assertThat(sendUntilKnown(words[0], words[1], words[2].strip()))
+      assertThat(send(words[0], words[1], words[2].strip()))
           .as(request)
           .isEqualTo(node.send(words[0], words[1], words[2].strip()));
     }
@@ -207,16 +205,6 @@ class GatewayIT {
 
   private Answer pay(String id) throws Exception {
     return send("POST", "/v1/call/ledger.transfer", PAYMENT.formatted(1), "Idempotency-Key", id);
-  }
-
-  /** A refusal is UNKNOWN if the gateway has left an earlier attempt with a node that was slow. */
-  private Answer sendUntilKnown(String method, String target, String body) {
-    return await()
-        .pollDelay(Duration.ZERO)
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> send(method, target, body),
-            answer -> !answer.body().contains("may or may not take effect"));
   }
 
   private Answer send(String method, String target, String body, String... headers)

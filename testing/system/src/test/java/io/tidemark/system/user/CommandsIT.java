@@ -118,9 +118,7 @@ class CommandsIT {
 
     JsonNode audit = run("ledger", "audit", "--full", "--json").json();
     assertThat(audit.at("/totals/0/available").asLong()).isEqualTo(1200 * 100_050L);
-    // Were it resent to a second node, that one's refusal would leave the outcome unknown.
-    String node = "--node=" + cluster.file().names().getFirst();
-    assertThat(run("put", "l.av", "bank-0/0,EUR", "12345678", node).err()).contains("FORBIDDEN");
+    assertThat(run("put", "l.av", "bank-0/0,EUR", "12345678").err()).contains("FORBIDDEN");
   }
 
   @Test
