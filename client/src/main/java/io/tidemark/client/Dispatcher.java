@@ -107,7 +107,7 @@ final class Dispatcher {
             task.run();
           }
         },
-        delay.toNanos());
+        TimeUnit.NANOSECONDS.convert(delay));
   }
 
   Duration timeout() {

@@ -39,7 +39,6 @@ final class Reservation implements AutoCloseable {
 
   private final Room room;
   private final Room.Lease lease;
-  private final boolean isForARead;
   private final boolean hasJson;
   private long bodyBytes;
   private long receivedBytes;
@@ -49,7 +48,7 @@ final class Reservation implements AutoCloseable {
   Reservation(Room room, RequestHeaders headers) {
     this.room = room;
     String path = headers.path();
-    isForARead =
+    boolean isForARead =
         headers.method() == HttpMethod.GET
             || path.startsWith("/v1/get")
             || path.startsWith("/v1/query/");
@@ -92,13 +91,13 @@ final class Reservation implements AutoCloseable {
   }
 
   /** The reply to a single request if there is room for it, and otherwise a small error. */
-  Reply keep(Reply reply) {
+  Reply keep(Reply reply, boolean isOfAWrite) {
     // Base64 and quoted numbers make JSON up to twice as long, and it replaces the reply's bytes.
     long bytes = 2L * reply.getSerializedSize() + (long) ROW_BYTES * rowsOf(reply);
     return bytes <= 2 * SMALL_REPLY_BYTES
-            || lease.tryTake(isForARead ? Use.ROWS : Use.RESULT, bytes)
+            || lease.tryTake(isOfAWrite ? Use.RESULT : Use.ROWS, bytes)
         ? reply
-        : withoutRoom(reply);
+        : withoutRoom(reply, isOfAWrite);
   }
 
   /** The same for one call of a list, which itself drops the results that pass their limit. */
@@ -109,7 +108,7 @@ final class Reservation implements AutoCloseable {
       return reply;
     }
     if (!lease.tryTake(Use.RESULT, 2 * bytes)) {
-      return withoutRoom(reply);
+      return withoutRoom(reply, true);
     }
     resultBytes += bytes;
     return reply;
@@ -120,7 +119,7 @@ final class Reservation implements AutoCloseable {
     lease.close();
   }
 
-  private Reply withoutRoom(Reply reply) {
+  private Reply withoutRoom(Reply reply, boolean isOfAWrite) {
     if (reply.hasFailure()) {
       Failure failure = reply.getFailure();
       String start = Ascii.truncate(failure.getMessage(), SMALL_RESULT_BYTES, "...");
@@ -128,11 +127,11 @@ final class Reservation implements AutoCloseable {
     }
     return ClientErrors.reply(
         0,
-        isForARead
-            ? room.refusal("ask again")
-            : new TidemarkException(
+        isOfAWrite
+            ? new TidemarkException(
                 ErrorCode.UNKNOWN,
-                "the gateway has no room for the result; send it again under the same request ID"));
+                "the gateway has no room for the result; send it again under the same request ID")
+            : room.refusal("ask again"));
   }
 
   private static int rowsOf(Reply reply) {

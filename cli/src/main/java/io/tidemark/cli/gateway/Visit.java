@@ -98,7 +98,7 @@ final class Visit {
   /** Any answer may show a commit, as rows, a status or an error. Only "try again" shows none. */
   private CompletableFuture<Reply> send(Request request) {
     return ask(request)
-        .thenApply(reservation::keep)
+        .thenApply(reply -> reservation.keep(reply, request.hasWrite()))
         .thenCompose(
             reply ->
                 reply.hasFailure() && Wire.exception(reply.getFailure()).code().retryable()

@@ -27,6 +27,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
@@ -41,7 +43,8 @@ abstract class GatewayFixture implements Cluster {
 
   final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   final List<String> warnings = new CopyOnWriteArrayList<>();
-  final HttpClient http = HttpClient.newHttpClient();
+  private final ExecutorService threads = Executors.newFixedThreadPool(2);
+  final HttpClient http = HttpClient.newBuilder().executor(threads).build();
   volatile HeadSaver.Save disk = () -> {};
   volatile Pages events = () -> EventPage.newBuilder().setCursor("2.9").build();
   volatile Function<Request, CompletableFuture<Reply>> nodes =
@@ -68,6 +71,7 @@ abstract class GatewayFixture implements Cluster {
   void stop() throws IOException {
     hangUp();
     http.shutdownNow();
+    threads.shutdown();
     gateway.close();
     heads.close();
   }
