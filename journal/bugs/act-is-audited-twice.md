@@ -25,6 +25,8 @@ The caller is the one who is audited, so the ID must not let it hide anything. T
 | Never resend an act while its node is connected | A revocation would wait 10 s for a frozen leader, and a node that restarts would still add its row |
 | Keep the node's time, and search the trail for the ID | It scans a busy table, and two nodes may search at once |
 
+The first version gave a random key to an attempt whose key was already open on its node, and took that for rare. The tester's load then made 13 rows of ten exports: when nodes pause in turn, a resend comes round to the first node again.
+
 ## The tests
 
 `AuditTrailTest.anActThatIsSentToTwoNodesHasOneRowAndItsIdHidesNoOtherAct`, and `ReadsTest.eachAttemptOfAnActHasItsIdAndTheNextActAnother`. `TrustIT` exports through all nodes again.

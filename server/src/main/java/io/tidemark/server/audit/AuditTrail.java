@@ -32,6 +32,9 @@ public final class AuditTrail {
 
   private static final int ROWS_PER_WRITE = 64;
 
+  /** Follows a row's key, to tell apart its attempts on this node, which may be refused. */
+  private static final char ATTEMPT_MARK = '#';
+
   /** How far a caller's date may be from this node's, and so the most that it can falsify. */
   private static final long MOST_SKEW_MILLIS = 60_000;
 
@@ -88,8 +91,7 @@ public final class AuditTrail {
     // The whole hash, or a caller could find a harmless act with the key of one that it would hide.
     String key =
         Act.keyPrefix(dated.at()) + "/" + Hashing.sha256().hashBytes(Json.write(identity).array());
-    // An earlier attempt that is still open here may yet be refused, and take its row with it.
-    return waiting.containsKey(key) ? begin(act) : begin(dated, key);
+    return begin(dated, key + ATTEMPT_MARK + random.nextLong());
   }
 
   /** Notes an act that is about to be done, or refuses it with {@code OVERLOADED}. */
@@ -131,15 +133,18 @@ public final class AuditTrail {
       return;
     }
     // An earlier write may have committed unseen, and a second one would change the row's ID.
-    forget(ended.keySet().stream().filter(table::has).toList());
+    forget(ended.keySet().stream().filter(key -> table.has(rowOf(key))).toList());
+    List<String> keys = ended.keySet().stream().sorted().limit(ROWS_PER_WRITE).toList();
     Map<String, Act> rows = new TreeMap<>();
-    ended.keySet().stream()
-        .sorted()
-        .limit(ROWS_PER_WRITE)
-        .forEach(key -> rows.put(key, requireNonNull(waiting.get(key))));
+    keys.forEach(key -> rows.put(rowOf(key), requireNonNull(waiting.get(key))));
     if (!rows.isEmpty()) {
-      inFlight = table.commit(rows).thenRunAsync(() -> forget(rows.keySet()), thread);
+      inFlight = table.commit(rows).thenRunAsync(() -> forget(keys), thread);
     }
+  }
+
+  private static String rowOf(String key) {
+    int mark = key.indexOf(ATTEMPT_MARK);
+    return mark < 0 ? key : key.substring(0, mark);
   }
 
   private void forget(Collection<String> committed) {

@@ -88,7 +88,10 @@ class AuditTrailTest implements AuditTrail.Committer {
     data = otherDisk;
     AuditTrail second = start();
 
-    var _ = first.end(first.begin(act, id), "done");
+    var attempts = List.of(first.begin(act, id), first.begin(act, id), first.begin(act, id));
+    first.drop(attempts.get(0));
+    var _ = first.end(attempts.get(1), "done");
+    assertThat(first.end(attempts.get(2), "done again")).isDone();
     Act later = act.begunAt(act.at().plusSeconds(30));
     assertThat(second.end(second.begin(later, id), "done again")).isDone();
     assertThat(table.values()).extracting(Act::outcome).containsExactly("done");
