@@ -26,6 +26,7 @@ The caller is the one who is audited, so the ID must not let it hide anything. T
 | Keep the node's time, and search the trail for the ID | It scans a busy table, and two nodes may search at once |
 
 The first version gave a random key to an attempt whose key was already open on its node, and took that for rare. The tester's load then made 13 rows of ten exports: when nodes pause in turn, a resend comes round to the first node again.
+The second still made 11. An export is reported in steps, which each had an ID, and one node finished the export in a step after which another needed one more. The steps now share an ID.
 
 ## The tests
 
@@ -35,3 +36,4 @@ The first version gave a random key to an attempt whose key was already open on 
 
 An administrator can misdate a row by a minute, and can merge repeats of the very same act within that time. The row's transaction still gives its true place.
 If two nodes commit the row at the same moment, the later one's name and outcome stand. A node of 0.5.0 ignores the ID.
+A report that takes over 40 s renews its ID, and can still get two rows if a resend of its last steps spans that moment.

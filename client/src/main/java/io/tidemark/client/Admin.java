@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
+import io.tidemark.api.RequestId;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.wire.Wire;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Status, which anyone may ask for, and the calls that need an admin's certificate. */
 public final class Admin {
+  /** Nodes heed an act's ID for a minute, so a long export renews its own in time. */
+  private static final long ACT_ID_MILLIS = 40_000;
+
   private final Dispatcher dispatcher;
 
   /** A hash of one replica's whole state at a version. */
@@ -292,8 +296,8 @@ public final class Admin {
    * says who reported what.
    */
   public String reportAct(String act, String details) {
-    return send(Route.NEARBY, ReportActRequest.newBuilder().setAct(act).setDetails(details))
-        .getNote();
+    var report = ReportActRequest.newBuilder().setAct(act).setDetails(details);
+    return send(Route.NEARBY, report, newActId()).getNote();
   }
 
   /** The same for an export. Nodes first read its rows too, which takes about as long again. */
@@ -304,16 +308,20 @@ public final class Admin {
         .setAt(Wire.version(of.version()))
         .setRecordAfter(Wire.version(recordAfter))
         .setRecordThrough(Wire.version(recordThrough));
+    // An attempt that was left on one node may finish the export, while another needs more steps.
+    Bytes id = newActId();
     AdminReply reply;
     do {
-      reply = send(of.route(), report.clone());
+      boolean isOld = System.currentTimeMillis() - RequestId.dateMillis(id) > ACT_ID_MILLIS;
+      id = isOld ? newActId() : id;
+      reply = send(of.route(), report.clone(), id);
       report.getRowsBuilder().setProgress(reply.getProgress());
     } while (!reply.getProgress().isEmpty());
     return reply.getNote();
   }
 
-  private AdminReply send(Route route, ReportActRequest.Builder report) {
-    Request.Builder request = asOneAct(Request.newBuilder().setReportAct(report));
+  private AdminReply send(Route route, ReportActRequest.Builder report, Bytes id) {
+    Request.Builder request = Request.newBuilder().setReportAct(report).setActId(Wire.bytes(id));
     return dispatcher.call(new Query<>(route, request, (reply, from) -> reply.getAdmin()));
   }
 
@@ -348,12 +356,12 @@ public final class Admin {
   }
 
   private String command(Route route, Request.Builder request) {
-    return dispatcher.call(new AdminCommand(route, asOneAct(request)));
+    return dispatcher.call(new AdminCommand(route, request.setActId(Wire.bytes(newActId()))));
   }
 
-  /** However many nodes it is sent to, the audit trail gets one row. */
-  private static Request.Builder asOneAct(Request.Builder request) {
-    return request.setActId(Wire.bytes(RequestIds.next(System.currentTimeMillis())));
+  /** However many nodes an act is sent to under one ID, the audit trail gets one row. */
+  private static Bytes newActId() {
+    return RequestIds.next(System.currentTimeMillis());
   }
 
   private static Query<NodeStatus> statusOf(Route route) {

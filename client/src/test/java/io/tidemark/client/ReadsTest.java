@@ -11,6 +11,7 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
 import io.tidemark.wire.Wire;
+import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.GetReply;
 import io.tidemark.wire.v1.HistoryRequest;
 import io.tidemark.wire.v1.Page;
@@ -65,6 +66,23 @@ class ReadsTest extends ClientFixture {
 
     var _ = CompletableFuture.runAsync(report);
     assertThat(n3.take().getActId()).isNotEqualTo(first.getActId());
+  }
+
+  @Test
+  void theStepsOfAnExportAreOneAct() throws Exception {
+    var exported =
+        CompletableFuture.supplyAsync(
+            () -> client.admin().reportExport("{}", client.pin(VERSION), TxId.ZERO, VERSION));
+    var pin = PinReply.newBuilder().setPinId(1).setAt(Wire.version(VERSION));
+    n3.reply(n3.take(), Reply.newBuilder().setPin(pin));
+
+    Request first = n3.take();
+    n3.reply(first, Reply.newBuilder().setAdmin(AdminReply.newBuilder().setProgress("half")));
+    Request second = n3.take();
+    n3.reply(second, Reply.newBuilder().setAdmin(AdminReply.newBuilder().setNote("signed")));
+
+    assertThat(exported.get()).isEqualTo("signed");
+    assertThat(second.getActId()).isNotEmpty().isEqualTo(first.getActId());
   }
 
   @Test
