@@ -66,6 +66,11 @@ With 512 MiB, stopped sessions and a flood of 3 MB transactions together left at
 Three cold nodes on two cores each, of the same busy machine, made the other bank wait 4.5 and 6.5 s under the first load, and changed their leader. It was over 60 s before.
 Little was alive then, but each such transaction makes about 110 MB of garbage, and the compiler, the collector and the sequencer share the two cores.
 
+Later runs shared their cores with about thirty other busy threads, and were worse: 2.0 and 4.8 s for the first load on one node, 7.3 s on three, and 4.0 s for gets of a few long keys.
+Sixty Java clients with the widest and the largest transactions gave 2.1 and 2.5 s on 1,365 MiB. So the aim of 2 s has yet to be shown on a quiet machine.
+
+A Java client that left a feed unpolled for 45 s went on writing, with a longest write of 73 ms, and then got every change. A reader of 80 KB/s kept its connection.
+
 ## What it cost
 
 - One bank has about 10 lists of 10,000 calls under way on 3 GiB, not 12, and about three of the widest transactions, not over a hundred.
