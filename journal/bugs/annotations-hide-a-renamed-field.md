@@ -20,8 +20,12 @@ Any other field is excused only if the value that was read writes it back the sa
 **Test.** `StoredRowTest`.
 
 **Cost.** Plain records keep the fast path. A row with a getter's field and a missing field is written once more for the comparison.
-A type with `@JsonAnySetter` takes every name, so only a missing primitive is suspect there. A new field of such a type should be boxed.
+A type that is stored as an array no longer reads a longer one.
+
+**What that broke.** A third tester showed that sound rows could no longer be read, if a field was `null` and a getter gave another value than it had stored. It may join a set, or its rule may have changed.
+`ForeignFields` now tries it out: it binds the object again with the getter's stored value in the missing field. Only a getter that then gives that value, or stops giving zero, shows a rename.
+Suspecting a missing number beside `@JsonAnySetter` was undone. It failed every row with extras after a field was added, and no declaration could mend that. The same tester found that `tx.call` bound its arguments less strictly than a call from outside.
 
 **Failed try.** The first form of this fix left out `@JsonMerge`, which enters a deserializer by another method. A comparison of 27 annotated shapes with release 0.5.0 showed it.
 
-**What is left.** Two fields that swap names, and classes that are inner and not static.
+**What is left.** Two fields that swap names, and a rename beside `@JsonAnySetter`, look the same as sound changes. A class that is inner and not static is not checked, since Jackson builds it only through its own deserializer.

@@ -21,4 +21,6 @@ The row is in `sys.tenures`, under a prefix that release 0.5.0 passes over. It n
 
 **Cost.** One more transaction for each application when the voters change. A standby's newer jar does not become active by a failover either, since nothing shows that it is newer.
 
-**What is left.** Until a leader of 0.6.0 has made the first note, the former rule holds.
+**What is left.** Until a leader of 0.6.0 has made the first note, the former rule holds. So a failover from a voter of 0.5.0 can still activate the standby's jar. Heeding no listing without a note would ignore a jar that is changed together with the release.
+
+**Failed try.** The first note at first took every voter to have listed the agreed version. A tester showed that one which had joined under 0.5.0 then seemed to have changed its listing. The first note now waits until all voters are heard, and is what they say.

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,16 +35,27 @@ final class FieldsRead extends JsonParserDelegate {
     return names;
   }
 
-  /** Whether this field, whose value was kept, was null. */
-  boolean isNull(String name) {
-    TokenBuffer kept = values.get(name);
-    return kept != null && kept.firstToken() == JsonToken.VALUE_NULL;
+  /** The value of a field for which that was kept. */
+  JsonNode valueOf(String name) {
+    return Json.readKnown(Json.write(Objects.requireNonNull(values.get(name))), JsonNode.class);
   }
 
-  /** Whether another object has the same value in this field, whose value was kept. */
-  boolean isEqualIn(JsonNode other, String name) throws IOException {
-    TokenBuffer kept = values.get(name);
-    return kept != null && Json.readKnown(Json.write(kept), JsonNode.class).equals(other.get(name));
+  boolean isNull(String name) {
+    return Objects.requireNonNull(values.get(name)).firstToken() == JsonToken.VALUE_NULL;
+  }
+
+  /** The kept fields as an object, in which a further field has the value of one of them. */
+  JsonParser withCopy(String name, String further) throws IOException {
+    var object = new TokenBuffer(Json.MAPPER, false);
+    object.writeStartObject();
+    for (Map.Entry<String, TokenBuffer> field : values.entrySet()) {
+      object.writeFieldName(field.getKey());
+      field.getValue().serialize(object);
+    }
+    object.writeFieldName(further);
+    Objects.requireNonNull(values.get(name)).serialize(object);
+    object.writeEndObject();
+    return object.asParserOnFirstToken();
   }
 
   private void noteName() throws IOException {

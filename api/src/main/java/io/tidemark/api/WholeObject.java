@@ -10,16 +10,14 @@ import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.CreatorProperty;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.BeanAsArrayDeserializer;
 import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
-import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.util.NameTransformer;
-import io.tidemark.api.json.StoredReads;
+import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.tidemark.api.json.Strictness;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,9 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Jackson pass over a difference in silence. A field is <em>foreign</em> if neither the type nor an
  * unwrapped part takes it, and no {@code JsonIgnoreProperties} names it.
  *
- * <p>A strict read needs every primitive, and arguments may have no foreign field. A stored row may
- * have one, but must then have all of the type's, since it would look the same after a rename. A
- * foreign field that the type writes with the same value, as a getter does, is never an error.
+ * <p>A strict read needs every primitive, and {@link ForeignFields} judges the foreign fields.
  */
 final class WholeObject extends DelegatingDeserializer {
   private static final long serialVersionUID = 1L;
@@ -49,7 +45,7 @@ final class WholeObject extends DelegatingDeserializer {
   private final boolean isUnwrapped;
 
   /** What one object's type and its unwrapped parts have made of its fields. */
-  private static final class Tally {
+  static final class Tally {
     final Set<String> accepted = new HashSet<>();
     final List<String> fields = new ArrayList<>();
     final List<SettableBeanProperty> missing = new ArrayList<>();
@@ -122,6 +118,11 @@ final class WholeObject extends DelegatingDeserializer {
   private Object bind(JsonParser parser, DeserializationContext context, @Nullable Object into)
       throws IOException {
     boolean isAtStart = parser.isExpectedStartObjectToken();
+    if (getDelegatee() instanceof BeanAsArrayDeserializer array
+        && parser.isExpectedStartArrayToken()
+        && context.getAttribute(Strictness.class) == Strictness.STORED) {
+      return asUsual(withNoFurtherElements(array, parser, context), context, into);
+    }
     // An object that names its type is already open.
     if (!(isAtStart || parser.hasToken(JsonToken.FIELD_NAME))
         || !(getDelegatee() instanceof BeanDeserializerBase type)
@@ -129,11 +130,13 @@ final class WholeObject extends DelegatingDeserializer {
       return asUsual(parser, context, into);
     }
     Object strictness = context.getAttribute(Strictness.class);
-    boolean judgesForeign = strictness == Strictness.STORED || strictness == Strictness.ARGUMENTS;
+    boolean judges = strictness != null && strictness != Strictness.KNOWN && !isUnwrapped;
     Object outer = context.getAttribute(Tally.class);
     Tally tally = isUnwrapped && outer instanceof Tally enclosing ? enclosing : new Tally();
     var read =
-        new FieldsRead(parser, name -> judgesForeign && !isUnwrapped && taker(type, name) == null);
+        new FieldsRead(
+            parser,
+            name -> judges && (strictness == Strictness.STORED || taker(type, name) == null));
     context.setAttribute(Tally.class, tally);
     Object value = asUsual(read, context, into);
     context.setAttribute(Tally.class, outer);
@@ -147,20 +150,34 @@ final class WholeObject extends DelegatingDeserializer {
         }
       }
     }
-    if (judgesForeign && !isUnwrapped) {
-      List<String> foreign = new ArrayList<>(read.names());
-      foreign.removeAll(tally.accepted);
-      if (strictness == Strictness.STORED) {
-        judgeRow(foreign, read, tally, value);
-      } else if (!tally.takesAnyField) {
-        String unknown = firstLost(foreign, read, value);
-        if (unknown != null) {
-          throw UnrecognizedPropertyException.from(
-              parser, handledType(), unknown, new ArrayList<>(tally.fields));
-        }
+    List<String> foreign = new ArrayList<>(read.names());
+    foreign.removeAll(tally.accepted);
+    if (judges && !tally.takesAnyField && !foreign.isEmpty()) {
+      var fields = new ForeignFields(type, read, value, context);
+      if (strictness == Strictness.ARGUMENTS) {
+        fields.refuseUnknown(foreign, tally.fields);
+      } else {
+        fields.noteSkipped(foreign, strictness == Strictness.STORED ? tally.missing : List.of());
       }
     }
     return value;
+  }
+
+  /** Elements have no names, so nothing says which of them the type lacks. */
+  private JsonParser withNoFurtherElements(
+      BeanDeserializerBase type, JsonParser parser, DeserializationContext context)
+      throws IOException {
+    TokenBuffer array = context.bufferAsCopyOfValue(parser);
+    JsonParser elements = array.asParserOnFirstToken();
+    for (int count = 1; elements.nextToken() != JsonToken.END_ARRAY; count++) {
+      if (count > type.getPropertyCount()) {
+        throw new IllegalStateException(
+            "a stored array has more elements than %s has fields"
+                .formatted(handledType().getName()));
+      }
+      elements.skipChildren();
+    }
+    return array.asParserOnFirstToken();
   }
 
   private static @Nullable SettableBeanProperty taker(BeanDeserializerBase type, String name) {
@@ -197,46 +214,6 @@ final class WholeObject extends DelegatingDeserializer {
     }
   }
 
-  /** A type that takes any field may always meet others, so only a zero is suspect there. */
-  private void judgeRow(List<String> foreign, FieldsRead read, Tally tally, Object value)
-      throws IOException {
-    foreign.removeIf(read::isNull);
-    if (foreign.isEmpty()) {
-      return;
-    }
-    if (tally.takesAnyField) {
-      tally.missing.removeIf(field -> !field.getType().isPrimitive());
-    } else {
-      foreign.forEach(StoredReads::noteSkipped);
-    }
-    if (!tally.missing.isEmpty()) {
-      String lost = tally.takesAnyField ? foreign.get(0) : firstLost(foreign, read, value);
-      if (lost != null) {
-        throw mayBeRenamed(lost, tally.missing.get(0).getName());
-      }
-    }
-  }
-
-  /** The first of these fields that the value does not write as it was read. */
-  private static @Nullable String firstLost(List<String> foreign, FieldsRead read, Object value)
-      throws IOException {
-    JsonNode written = foreign.isEmpty() ? MissingNode.getInstance() : asWritten(value);
-    for (String name : foreign) {
-      if (read.isNull(name) || !read.isEqualIn(written, name)) {
-        return name;
-      }
-    }
-    return null;
-  }
-
-  private static JsonNode asWritten(Object value) {
-    try {
-      return Json.readKnown(Json.write(value), JsonNode.class);
-    } catch (RuntimeException e) { // The type may be one that is only ever read.
-      return MissingNode.getInstance();
-    }
-  }
-
   /** Jackson would pass over such an alias, and give the old value to the name's new bearer. */
   private void requireUnusedFormerNames(
       BeanDeserializerBase type, SettableBeanProperty field, DeserializationContext context) {
@@ -252,15 +229,5 @@ final class WholeObject extends DelegatingDeserializer {
                 .formatted(handledType().getName(), name, field.getName()));
       }
     }
-  }
-
-  private IllegalStateException mayBeRenamed(String undeclared, String missing) {
-    return new IllegalStateException(
-        """
-        a stored row has the field "%2$s", which %1$s lacks, and not its field "%3$s". \
-        If "%2$s" was renamed, put @JsonAlias("%2$s") on the new field. \
-        If it was dropped, put @JsonIgnoreProperties("%2$s") on the type\
-        """
-            .formatted(handledType().getName(), undeclared, missing));
   }
 }

@@ -82,7 +82,31 @@ class StoredRowTest {
     }
   }
 
-  record TakesTheRest(String to, long cents, @JsonAnySetter Map<String, Object> rest) {}
+  record ConvertingGetter(String to, long cents) {
+    public long getAmount() {
+      return cents / 100;
+    }
+  }
+
+  record BoxedGetter(String to, @Nullable Long cents) {
+    public long getAmount() {
+      return cents == null ? 0 : cents;
+    }
+  }
+
+  record TakesTheRest(String to, long fee, @JsonAnySetter Map<String, Object> rest) {}
+
+  @Test
+  void aTypeThatTakesAnyFieldMayGainOne() {
+    assertThat(Json.readStored(ROW, TakesTheRest.class))
+        .isEqualTo(new TakesTheRest("b", 0, Map.of("amount", 700)));
+  }
+
+  @Test
+  void aGetterThatNowGivesAnotherValueIsNoRename() {
+    assertThat(Json.readStored(json("{'amount':0,'total':9}"), WithTotal.class))
+        .isEqualTo(new WithTotal(0, null));
+  }
 
   @ParameterizedTest
   @ValueSource(
@@ -97,7 +121,8 @@ class StoredRowTest {
         RenamedBesideAPart.class,
         OldGetter.class,
         HiddenGetter.class,
-        TakesTheRest.class
+        ConvertingGetter.class,
+        BoxedGetter.class
       })
   void aRenamedFieldIsAnError(Class<?> type) {
     assertThatThrownBy(() -> Json.readStored(ROW, type))

@@ -33,9 +33,11 @@ record Listings(String agreed, SortedMap<String, String> byVoter) {
   static @Nullable Listings due(String application, Deployment now, Census census, Reader state) {
     Listings noted = find(application, now, state);
     SortedMap<String, String> byVoter = census.listings(application);
-    if (noted == null) {
-      byVoter.replaceAll((_, _) -> now.agreed());
-    } else if (!census.isComplete() || !now.agreed().equals(census.unanimous(application))) {
+    if (noted == null && !census.isComplete()) {
+      return null; // The missing voter may be the last to change its listing, and that must count.
+    }
+    if (noted != null
+        && !(census.isComplete() && now.agreed().equals(census.unanimous(application)))) {
       byVoter.putAll(noted.byVoter);
     }
     var due = new Listings(now.agreed(), byVoter);

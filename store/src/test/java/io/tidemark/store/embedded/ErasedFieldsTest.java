@@ -2,8 +2,12 @@ package io.tidemark.store.embedded;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Futures;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.KeyRange;
@@ -13,7 +17,10 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
+import io.tidemark.known.KnownIssue;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
@@ -102,6 +109,144 @@ class ErasedFieldsTest {
           tx.put(INDEXED, KEY, Json.write(Json.readStored(tx.get(LARGE, KEY), Older.class)));
           tx.delete(LARGE, KEY);
         });
+  }
+
+  record Closed(Older card, String why) {}
+
+  record Boxed(JsonNode body) {}
+
+  record Cards(List<Newer> cards) {}
+
+  record Line(long count) {
+    public long getTotal() {
+      return 2 * count;
+    }
+  }
+
+  record Basket(List<Line> lines) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record Pair(String owner, long used) {}
+
+  private static Bytes within(String before, String after) {
+    return Bytes.utf8(before + ROW.asUtf8() + after);
+  }
+
+  private static Older older(Transaction tx) {
+    return Json.readStored(tx.get(LARGE, KEY), Older.class);
+  }
+
+  @Test
+  void aFieldOfTheSameNameElsewhereHidesNoLoss() {
+    var cards = new Cards(List.of(new Newer("ada", 1, 50L), new Newer("bob", 1, 50L)));
+
+    assertRefused(
+        LARGE,
+        within("{\"frozen\":1,\"cards\":[", "]}"),
+        tx -> {
+          var _ = Json.readStored(tx.get(LARGE, KEY), Cards.class);
+          tx.put(LARGE, KEY, Json.write(cards));
+        });
+  }
+
+  @Test
+  void norDoesAStrictReadOrALookAtTheRowAsAMap() {
+    assertRefused(
+        LARGE,
+        ROW,
+        tx -> tx.put(LARGE, KEY, Json.write(Json.read(tx.get(LARGE, KEY), Lenient.class))));
+    assertRefused(
+        LARGE,
+        ROW,
+        tx -> {
+          var _ = Json.readStored(tx.get(LARGE, KEY), Map.class);
+          tx.put(LARGE, KEY, Json.write(older(tx)));
+        });
+  }
+
+  @Test
+  void aPartOfARowThatIsReadByItselfIsKeptToo() {
+    assertRefused(
+        LARGE,
+        within("1", ""),
+        tx -> {
+          Older card = Json.readStored(tx.get(LARGE, KEY).slice(1, 1 + ROW.length()), Older.class);
+          tx.put(LARGE, KEY, Bytes.utf8("1").concat(Json.write(card)));
+        });
+    assertRefused(
+        LARGE,
+        within("{\"body\":", "}"),
+        tx -> {
+          JsonNode body = Json.readStored(tx.get(LARGE, KEY), Boxed.class).body();
+          Older card = Json.readStored(Json.write(body), Older.class);
+          tx.put(LARGE, KEY, Json.write(Map.of("body", card)));
+        });
+  }
+
+  @Test
+  void aMoveIntoAnotherValueIsRefused() {
+    assertRefused(
+        LARGE,
+        ROW,
+        tx -> {
+          tx.put(SETTINGS, KEY, Json.write(new Closed(older(tx), "lost")));
+          tx.delete(LARGE, KEY);
+        });
+  }
+
+  @Test
+  void anObjectWithAGetterMayBeRemoved() {
+    store.put(LARGE, KEY, Json.write(new Basket(List.of(new Line(1), new Line(2)))));
+
+    store.update(
+        tx -> {
+          Basket basket = Json.readStored(tx.get(LARGE, KEY), Basket.class);
+          tx.put(LARGE, KEY, Json.write(new Basket(basket.lines().subList(0, 1))));
+        });
+
+    assertThat(store.get(LARGE, KEY)).isEqualTo(Json.write(new Basket(List.of(new Line(1)))));
+  }
+
+  static final class Outer {
+    @SuppressWarnings("ClassCanBeStatic") // That it is not is the point.
+    public class Card {
+      public String owner = "";
+      public long used;
+    }
+
+    public @Nullable Card card;
+  }
+
+  @Test
+  @KnownIssue(value = "Jackson reads an inner class only by itself", failsWith = "the stored row")
+  void aPartThatIsAnInnerClassKeepsItsFields() {
+    assertStays(within("{\"card\":", "}"), rewriting(LARGE, Outer.class));
+  }
+
+  @Test
+  @KnownIssue(value = "Nothing ties another thread's read to the run", failsWith = "the stored row")
+  void aRowThatIsDecodedOnAnotherThreadKeepsItsFields() {
+    assertStays(
+        ROW,
+        tx -> {
+          Bytes row = tx.get(LARGE, KEY);
+          var card = new FutureTask<>(() -> Json.readStored(row, Older.class));
+          Thread.ofPlatform().start(card);
+          tx.put(LARGE, KEY, Json.write(Futures.getUnchecked(card)));
+        });
+  }
+
+  @Test
+  void aRowThatIsAnArrayKeepsItsLastElement() {
+    assertStays(Bytes.utf8("[\"ada\",1,50]"), rewriting(LARGE, Pair.class));
+  }
+
+  private void assertStays(Bytes row, Consumer<Transaction> body) {
+    store.put(LARGE, KEY, row);
+
+    var _ = catchThrowable(() -> store.update(body));
+
+    assertThat(store.get(LARGE, KEY)).as("the stored row").isEqualTo(row);
   }
 
   @Test

@@ -195,7 +195,7 @@ final class NestedCalls {
       A bound =
           type.isInstance(arguments)
               ? type.cast(arguments)
-              : Json.read(Json.write(arguments), type);
+              : Json.readArguments(Json.write(arguments), type);
       return procedure.body().run(context, bound);
     }
   }

@@ -2,6 +2,7 @@ package io.tidemark.store.txn.sequence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -252,6 +254,23 @@ class RefusalsTest {
     Reply reply = call("", (tx, _) -> Json.readStored(tx.get(ROWS, Bytes.ofLong(0)), Stored.class));
 
     assertThat(refusal(reply).code()).isEqualTo(ErrorCode.PROCEDURE_FAILED);
+  }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  record Fee(Long most) {}
+
+  @Test
+  void aProcedureCannotPassAnotherAMisspeltArgument() {
+    var inner = new Procedure<>("inner", Fee.class, (_, fee) -> fee);
+    var outer =
+        new Procedure<>("outer", String.class, (tx, name) -> tx.call("inner", Map.of(name, 1)));
+    var own =
+        new Leader(
+            WindowLimits.defaults(), new Leader.App("app", List.of(), List.of(inner, outer)));
+
+    assertThat(own.execute(Leader.call("outer", "most")).outcome)
+        .isInstanceOf(Outcome.Applied.class);
+    assertThat(refusal(own.execute(Leader.call("outer", "mots")))).hasMessageContaining("mots");
   }
 
   @Test

@@ -19,6 +19,7 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.ReadRule;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Declaration;
 import io.tidemark.store.IndexSpace;
@@ -601,6 +602,34 @@ class UpgradesTest {
 
     listFrom(1, changed);
     assertThat(deployment().active()).isEqualTo(changed);
+  }
+
+  private void listUnderAnEarlierRelease(String version) {
+    list(version);
+    var marks = new StoredTable(Table.of("sys.tenures", Table.Layout.LARGE));
+    leader.execute(
+        new Operation.Inline(
+            tx -> ((StoredTransaction) tx).set(marks.key(Bytes.utf8("listed/app")), null)));
+  }
+
+  @Test
+  @KnownIssue(value = "Release 0.5.0 notes no voter's listing", failsWith = "the active version")
+  void aFailoverFromAVoterOfAnEarlierReleaseLeavesTheActiveVersion() {
+    listUnderAnEarlierRelease(same);
+
+    listFrom(1, changed);
+
+    assertThat(deployment().active()).as("the active version").isEqualTo(same);
+  }
+
+  @Test
+  void aVoterThatJoinedUnderAnEarlierReleaseHasNotChangedItsListing() {
+    listUnderAnEarlierRelease(same);
+
+    list(same, changed);
+    listFrom(1, changed);
+
+    assertThat(deployment().active()).isEqualTo(same);
   }
 
   @Test

@@ -1,0 +1,105 @@
+package io.tidemark.api;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import io.tidemark.api.json.StoredReads;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Judges the fields of one object that its type did not take. Such a field may be one that the type
+ * only writes, as through {@code getTotal()}, so they are compared with what the value writes.
+ */
+final class ForeignFields {
+  private final BeanDeserializerBase type;
+  private final FieldsRead read;
+  private final DeserializationContext context;
+  private final JsonNode written;
+
+  ForeignFields(
+      BeanDeserializerBase type, FieldsRead read, Object value, DeserializationContext context) {
+    this.type = type;
+    this.read = read;
+    this.context = context;
+    written = asWritten(value);
+  }
+
+  /** Arguments may have only what a sender of the same type would add by itself. */
+  void refuseUnknown(List<String> foreign, List<String> known) throws JsonMappingException {
+    for (String name : foreign) {
+      if (!isWrittenBack(name)) {
+        throw UnrecognizedPropertyException.from(
+            read, type.handledType(), name, new ArrayList<>(known));
+      }
+    }
+  }
+
+  /** Notes the fields that a rewrite would lose, and throws if a missing one may be among them. */
+  void noteSkipped(List<String> foreign, List<SettableBeanProperty> missing) {
+    for (String name : foreign) {
+      if (read.isNull(name) || isWrittenBack(name)) {
+        continue;
+      }
+      boolean hasGetter = written.has(name);
+      for (SettableBeanProperty field : missing) {
+        if (!hasGetter || feeds(field, name)) {
+          throw mayBeRenamed(name, field.getName());
+        }
+      }
+      if (!hasGetter) {
+        StoredReads.noteSkipped(name);
+      }
+    }
+  }
+
+  private boolean isWrittenBack(String name) {
+    return written.has(name) && !read.isNull(name) && read.valueOf(name).equals(written.get(name));
+  }
+
+  /**
+   * Whether a getter shows the missing field, as one that stays behind after a rename does. It then
+   * gives the stored value, or at least no longer zero, once the missing field is given that value.
+   */
+  private boolean feeds(SettableBeanProperty missing, String getter) {
+    Object outer = context.getAttribute(WholeObject.Tally.class);
+    context.setAttribute(WholeObject.Tally.class, null);
+    try (JsonParser renamed = read.withCopy(getter, missing.getName())) {
+      JsonNode shown = asWritten(type.deserialize(renamed, context)).path(getter);
+      return shown.equals(read.valueOf(getter))
+          || (isZero(written.path(getter)) && shown.isNumber() && !isZero(shown));
+    } catch (IOException | RuntimeException e) {
+      return false; // The missing field cannot hold that value.
+    } finally {
+      context.setAttribute(WholeObject.Tally.class, outer);
+    }
+  }
+
+  private static boolean isZero(JsonNode value) {
+    return value.isNumber() && value.doubleValue() == 0;
+  }
+
+  private static JsonNode asWritten(Object value) {
+    try {
+      return Json.readKnown(Json.write(value), JsonNode.class);
+    } catch (RuntimeException e) { // The type may be one that is only ever read.
+      return MissingNode.getInstance();
+    }
+  }
+
+  private IllegalStateException mayBeRenamed(String undeclared, String missing) {
+    return new IllegalStateException(
+        """
+        a stored row has the field "%2$s", which %1$s lacks, and not its field "%3$s". \
+        If "%2$s" was renamed, put @JsonAlias("%2$s") on the new field. \
+        If it was dropped, put @JsonIgnoreProperties("%2$s") on the type\
+        """
+            .formatted(type.handledType().getName(), undeclared, missing));
+  }
+}
