@@ -46,6 +46,11 @@ So the formats stayed. A statement's landmark may now be a close. A search's cur
 A last page's cursor now always rests on the newest seal, where it did only once it needed that. A restore to before a seal gives `LOST` to a poller whose own rows are older.
 A node of 0.5.0 answers `UNAVAILABLE` to the cursor of an empty statement after a cycle.
 
+## What a second tester found in the fix
+
+An empty statement's cursor that 0.5.0 had issued has no ID, and still outlived its close. It is now refused unless its place is just after the present close.
+A listing took a statement's or a search's cursor for a place, and began again. It now refuses what no key can be. And `Objects.hash` gave `INV-1P` and `INV-21` one question.
+
 ## A wrong guess
 
 With the check by ID, the listing's look at its last row seemed needless. But that row is also all that ties a cursor to its pair of banks. Without it, another pair's cursor

@@ -198,6 +198,11 @@ record Listing<T>(Transaction reader, Table table, Bytes owner, Function<Row, T>
   }
 
   private Bytes resume(Bytes cursor, @Nullable Seal seal, Predicate<Row> shown) {
+    boolean isPlace =
+        cursor.isEmpty() || cursor.byteAt(0) == RecordKey.MARK || Origin.startsWithTime(cursor);
+    if (!isPlace || SearchCursor.isOne(cursor)) {
+      throw foreignCursor();
+    }
     if (seal != null) {
       reader.requireInHistory(seal.txid());
     }
@@ -211,12 +216,16 @@ record Listing<T>(Transaction reader, Table table, Bytes owner, Function<Row, T>
       if (txid.seqno() > reader.retired().through().seqno()
           && reader.scan(table, KeyRange.only(key), 1).stream()
               .noneMatch(shown.or(row -> check(row).equals(given)))) {
-        throw TidemarkException.badRequest(
-            "the cursor is not from this listing; repeat the first page's other arguments");
+        throw foreignCursor();
       }
     }
     Bytes kept = seal == null ? null : seal.pastRetired(reader, cursor);
     return owner.concat(kept == null ? cursor : kept);
+  }
+
+  private static TidemarkException foreignCursor() {
+    return TidemarkException.badRequest(
+        "the cursor is not from this listing; repeat the first page's other arguments");
   }
 
   private Bytes cursorAt(Bytes key) {

@@ -89,6 +89,12 @@ public record Origin(
     return Bytes.wrap(key.putChar((char) (time >>> Integer.SIZE)).putInt((int) time).array());
   }
 
+  /** Whether bytes could follow the owner in a key of 0.1.0. No text begins so. */
+  static boolean startsWithTime(Bytes suffix) {
+    return suffix.length() >= KEY_TIME_BYTES
+        && Byte.toUnsignedInt(suffix.byteAt(0)) < ' ';
+  }
+
   private static long timeOf(Bytes suffix) {
     ByteBuffer time = ByteBuffer.wrap(suffix.array());
     return ((long) time.getChar() << Integer.SIZE) | Integer.toUnsignedLong(time.getInt());

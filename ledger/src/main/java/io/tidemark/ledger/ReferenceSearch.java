@@ -142,7 +142,8 @@ public final class ReferenceSearch {
       throw TidemarkException.badRequest("ask for a reference with a query, and not a call");
     }
     long retired = tx.retired().through().seqno();
-    int question = Objects.hash(reference, bank);
+    byte[] asked = Bytes.utf8(Objects.toString(bank, "") + '/' + reference).array();
+    int question = Long.hashCode(References.hash(asked, 0, asked.length));
     SearchCursor start =
         cursor == null
             ? new SearchCursor(question, kept.version(), retired, retired, 0)

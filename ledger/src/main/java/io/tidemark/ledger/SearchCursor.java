@@ -19,6 +19,12 @@ record SearchCursor(int question, TxId version, long split, long passed, long nu
   private static final int PLACE_BYTES = 5 * Long.BYTES;
   private static final int BYTES = PLACE_BYTES + Integer.BYTES;
 
+  /** Whether bytes have its length and begin with a term, which is smaller than any key's time. */
+  static boolean isOne(Bytes bytes) {
+    return (bytes.length() == PLACE_BYTES || bytes.length() == BYTES)
+        && ByteBuffer.wrap(bytes.array()).getChar() == 0;
+  }
+
   /** A cursor of release 0.5.0 ends before the question. */
   static SearchCursor decode(Bytes bytes, int question) {
     ByteBuffer in = ByteBuffer.wrap(bytes.array());

@@ -201,6 +201,14 @@ public final class Statements {
       tx.requireInHistory(resumed.restsOn());
     }
     Row follows = query.afterCycle() == null ? null : Cycles.find(tx, query.afterCycle());
+    // An empty statement's cursor of release 0.5.0 has no ID, and only its place tells its close.
+    if (resumed != null
+        && follows != null
+        && resumed.restsOn().compareTo(follows.version()) < 0
+        && !resumed.position.equals(BankRecords.Position.after(follows.version().seqno()))) {
+      throw TidemarkException.badRequest(
+          "the cursor follows an earlier close of this cycle, which is gone; ask again without it");
+    }
     Map<String, Long> balances = balances(tx, query, bank);
     var kept = new BankRecords(tx, query, balances.keySet());
     Place place = resumed == null ? start(tx, query, follows, kept) : resumed;

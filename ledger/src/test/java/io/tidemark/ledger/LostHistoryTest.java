@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
@@ -146,6 +148,33 @@ class LostHistoryTest extends LedgerFixture {
     Poll toC = toB.with("payee", "c").with("cursor", page(toB).get("next").asText());
 
     assertRefused(ErrorCode.BAD_REQUEST, A, toC.query, toC.arguments);
+  }
+
+  @ParameterizedTest
+  @MethodSource("placesInHistory")
+  void aListingRefusesEveryOtherKindOfCursor(Poll other) {
+    store.hasKeptRecord = true;
+    trade();
+    var toC = new Poll(A, Ledger.PAYMENTS, "payments", Map.of("payer", "a", "payee", "c"));
+    Poll mistaken = toC.with("cursor", page(other).get("next").asText());
+
+    assertRefused(ErrorCode.BAD_REQUEST, A, mistaken.query, mistaken.arguments);
+  }
+
+  @Test
+  void aCursorAfterACycleThatLacksTheClosesIdIsRefusedIfTheCloseHasMoved() {
+    ModelStore.Backup before = store.backup();
+    store.call(ADMIN, Ledger.CLOSE, new Close("c"));
+    var first = new Statements.Query(null, "b", null, null, null, null, null, "c");
+    Bytes next = ((Statements.Page) store.call(B, Ledger.STATEMENT, first)).next();
+    var old = first.at(Json.write(Json.read(next, ObjectNode.class).without("landmark")));
+    assertThat(((Statements.Page) store.call(B, Ledger.STATEMENT, old)).entries()).isEmpty();
+
+    before.restore().run();
+    transfer(A, "a/1", "b/1", 1);
+    store.call(ADMIN, Ledger.CLOSE, new Close("c"));
+
+    assertRefused(ErrorCode.BAD_REQUEST, B, Ledger.STATEMENT, old);
   }
 
   /** Makes more than a page of everything. */

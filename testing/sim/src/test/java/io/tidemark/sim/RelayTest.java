@@ -204,9 +204,22 @@ class RelayTest {
     Figures lossy =
         measure("lone voters, 1% of messages stall", THREE_FAR_APART, afterLosses(0.01));
 
+    assertThat(measure("lone voters, calm", THREE_FAR_APART, _ -> {}).copies()).isEqualTo(2);
     assertThat(lossy.copies()).isLessThan(2.05);
     assertThat(lossy.median()).isLessThan(40 + 5);
     assertThat(lossy.p99()).isLessThan(40 + 80 + 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 0.03})
+  void aLossyLinkWithAQueueGetsFewCopies(double loss) {
+    Figures figures =
+        measure(
+            "lone voters, lossy and then slow",
+            THREE_FAR_APART,
+            afterLosses(loss).andThen(onLongLinks(link -> link.throttle(130_000))));
+
+    assertThat(figures.copies()).isLessThan(2.3);
   }
 
   @Test
@@ -217,7 +230,6 @@ class RelayTest {
             THREE_FAR_APART,
             afterLosses(0.01).andThen(onLongLinks(link -> link.throttle(130_000))));
 
-    assertThat(figures.copies()).isLessThan(2.3);
     assertThat(figures.median()).as("the median wait").isLessThan(40 + 10);
   }
 

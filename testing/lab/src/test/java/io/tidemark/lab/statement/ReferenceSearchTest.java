@@ -8,6 +8,7 @@ import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Capture;
 import io.tidemark.ledger.Entry;
@@ -187,7 +188,7 @@ class ReferenceSearchTest {
         .hasMessageContaining("not here yet");
     assertThatThrownBy(() -> page(AUDITOR, "rent", null, next.slice(1, next.length()), true))
         .hasMessageContaining("cursor");
-    assertThatThrownBy(() -> page(AUDITOR, "Rent", null, next, true))
+    assertThatThrownBy(() -> page(AUDITOR, "reoU", null, next, true)) // It has the same hashCode.
         .hasMessageContaining("not from this search");
     assertThat(page(AUDITOR, "rent", null, next.slice(0, 5 * Long.BYTES), true))
         .as("as release 0.5.0 issued it")
@@ -206,6 +207,18 @@ class ReferenceSearchTest {
 
     assertThat(matches(member("a"), "rent")).map(Match::legs).containsExactly(own, own);
     assertThat(matches(AUDITOR, "rent")).map(Match::legs).containsExactly(own, theirs, own, theirs);
+  }
+
+  @Test
+  @KnownIssue(value = "A search can give two nettings as one", failsWith = "the matches")
+  void twoNettingsOfOnePartyStayApartThoughTheFirstFillsItsRows() {
+    start(new MemoryEngine(), 300);
+    List<Netting.Leg> legs =
+        IntStream.range(0, 64).mapToObj(i -> new Netting.Leg("a/1", i % 2 * 2 - 1)).toList();
+    var net = new Batch.Call(Ledger.NET, new Netting("EUR", legs, null, "rent"));
+    var _ = ledger.call(member("a"), Ledger.BATCH, new Batch(List.of(net, net)));
+
+    assertThat(matches(member("a"), "rent")).as("the matches").hasSize(2);
   }
 
   @Test
