@@ -10,4 +10,6 @@ Kind: wrong answer. State: fixed.
 
 **The fix.** It reads the majority's. The TLS handshake still goes by the machine's clock, but a failed handshake is no answer: a client tries another node.
 
+**Elsewhere.** Nodes that lack room for a second state take turns at deleting theirs, and each went by its own clock. That was found by reading, and now goes by the majority's too.
+
 **The test.** `ArchitectureTest.theFrontJudgesNoCallerByItsOwnWallClock`. The tester's script shows it on real nodes, with a library that shifts one's clock.

@@ -91,8 +91,7 @@ public record Origin(
 
   /** Whether bytes could follow the owner in a key of 0.1.0. No text begins so. */
   static boolean startsWithTime(Bytes suffix) {
-    return suffix.length() >= KEY_TIME_BYTES
-        && Byte.toUnsignedInt(suffix.byteAt(0)) < ' ';
+    return suffix.length() >= KEY_TIME_BYTES && Byte.toUnsignedInt(suffix.byteAt(0)) < ' ';
   }
 
   private static long timeOf(Bytes suffix) {

@@ -199,7 +199,7 @@ final class Assembly implements AutoCloseable {
       var disks =
           own(new DiskThreads(storage, store, core, wanted, archive::logNeededAfter, onFailure));
       var installation = new Installation(storage, store, core, disks.betweenDrains());
-      repair = new Repair(config, storage, transfers, installation);
+      repair = new Repair(config, storage, transfers, installation, clock);
       replica = startReplica(settings(tls), preparer, store, core, transfers, disks, onFailure);
       placing.judgeBy(() -> replica.replicaStatus().terms());
       peers

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -63,6 +64,10 @@ final class Repair implements Transfers.Installer {
   private static final int READ_BYTES = 4 << 20;
 
   private final String self;
+
+  /** The majority's, since turns by one wrong clock could overlap another node's. */
+  private final InstantSource clock;
+
   private final Storage storage;
   private final Transfers transfers;
   private final Installation installation;
@@ -82,8 +87,14 @@ final class Repair implements Transfers.Installer {
   private volatile long archiveDueNanos;
   private volatile Optional<RepairObstacle> obstacle = Optional.empty();
 
-  Repair(NodeConfig config, Storage storage, Transfers transfers, Installation installation)
+  Repair(
+      NodeConfig config,
+      Storage storage,
+      Transfers transfers,
+      Installation installation,
+      InstantSource clock)
       throws IOException {
+    this.clock = clock;
     this.self = config.name();
     this.storage = storage;
     this.transfers = transfers;
@@ -324,7 +335,7 @@ final class Repair implements Transfers.Installer {
   private boolean mayGiveUpNow(ReplicaService replica) {
     return replica
         .report()
-        .thenApply(report -> mayGiveUp(self, report, Instant.now()))
+        .thenApply(report -> mayGiveUp(self, report, clock.instant()))
         .completeOnTimeout(false, 1, TimeUnit.SECONDS)
         .join();
   }

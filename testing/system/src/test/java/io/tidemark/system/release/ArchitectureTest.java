@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -125,6 +126,16 @@ class ArchitectureTest {
         .resideInAPackage("io.tidemark.server.front..")
         .should()
         .callMethod(System.class, "currentTimeMillis")
+        .check(PRODUCT);
+  }
+
+  @Test
+  void nodesTakeTurnsAtGivingUpTheirStatesByNoWallClockOfTheirOwn() {
+    noClasses()
+        .that()
+        .haveFullyQualifiedName("io.tidemark.server.node.Repair")
+        .should()
+        .callMethod(Instant.class, "now")
         .check(PRODUCT);
   }
 
