@@ -14,6 +14,8 @@ Kind: crash. State: fixed.
 
 A call that runs out of time while such threads fill the heap stays named for ten minutes, since they go on without it.
 
+A second tester gave the task a type of the jar's own, which cannot be wrapped. So an exception on an unmarked thread is also the jar's if its whole trace is the JDK's.
+
 **Not taken.** Taking every unmarked thread for a jar's would hide the failures of the node's own pools. Refusing virtual threads would break applications. Naming a run as soon as a jar uses a virtual thread would have sound calls refused for a day after any crash.
 
 **Test.** `NodeThreadsTest.soIsOneWhoseWholeTaskIsAMethodOfTheJdk`, `GuardTest.aJarsExceptionIsAskedForItsMessageOnlyOnce` and `OtherThreadsTest`.

@@ -14,4 +14,4 @@ The guard of the heap blamed any run that had allocated a sixteenth of a full he
 
 **Test.** `RunMeterTest`, `WatchdogTest.aCallThatHasHadNextToNoProcessorTimeIsLeftToRun`, `GuardTest.aFunctionThatHasAllocatedLittleIsNotBlamedForAFullHeap` and `UnindexedQueryTest`.
 
-**What is left.** A run that waits for the result of another thread, and not for its lock, counts as blocked even if that thread is starved. A run that has made a quarter of the heap in garbage is blamed if other work fills the heap just then.
+**What is left.** A run that waits for the result of a virtual thread counts as blocked even if that thread is starved. A run that has made a quarter of the heap in garbage is blamed if other work fills the heap just then.

@@ -1,8 +1,11 @@
 package io.tidemark.server.app;
 
+import static io.tidemark.store.os.ThreadCharge.mayServeAJar;
+
 import com.google.common.collect.MapMaker;
 import com.sun.management.ThreadMXBean;
 import io.tidemark.store.os.Brake;
+import io.tidemark.store.os.ThreadCharge;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
@@ -98,15 +101,10 @@ public final class OtherThreads implements AutoCloseable {
   }
 
   private long countUnheeded() {
-    ThreadGroup all = Thread.currentThread().getThreadGroup();
-    while (all.getParent() != null) {
-      all = all.getParent();
-    }
-    var threads = new Thread[THREADS.getThreadCount()];
     heededBytes.keySet().removeIf(thread -> !thread.isAlive());
 
     long sum = 0;
-    for (Thread thread : Arrays.copyOf(threads, all.enumerate(threads))) {
+    for (Thread thread : ThreadCharge.allThreads()) {
       if (mayServeAJar(thread) || carriesVirtualThreads(thread)) {
         long bytes = THREADS.getThreadAllocatedBytes(thread.threadId());
         sum += Math.max(0, bytes - heededBytes.computeIfAbsent(thread, _ -> bytes));
@@ -125,7 +123,7 @@ public final class OtherThreads implements AutoCloseable {
     if (!(thread instanceof ForkJoinWorkerThread worker)) {
       return !NodeThreads.isCurrentMarked()
           && !Brake.hasRuns(thread)
-          && (mayServeAJar(thread) || VISITED.contains(thread));
+          && (mayServeAJar(thread) || VISITED.contains(thread) || isOnlyTheJdks(failure));
     }
     return !worker.getPool().equals(ForkJoinPool.commonPool())
         || hasFrameOf(ApplicationLoader.NAME, failure)
@@ -142,13 +140,12 @@ public final class OtherThreads implements AutoCloseable {
     return thread.getClass().getName().equals("jdk.internal.misc.CarrierThread");
   }
 
-  /** A thread has the context class loader of the code that made it. */
-  private static boolean mayServeAJar(Thread thread) {
-    boolean isCommon =
-        thread instanceof ForkJoinWorkerThread worker
-            && worker.getPool().equals(ForkJoinPool.commonPool());
-    return (isCommon || thread.getContextClassLoader() instanceof ApplicationLoader)
-        && !Brake.hasRuns(thread);
+  /** Each of the node's tasks is its own code or a library's, and not only the JDK's. */
+  private static boolean isOnlyTheJdks(Throwable failure) {
+    StackTraceElement[] frames = failure.getStackTrace();
+    return failure instanceof RuntimeException
+        && frames.length > 0
+        && Arrays.stream(frames).allMatch(frame -> frame.getModuleName() != null);
   }
 
   /** Threads that have waited for the same collection share its result. */

@@ -66,10 +66,29 @@ class NodeThreadsTest {
     String declared =
         "var none = new java.util.ArrayDeque<String>(); var judge = (Thread.UncaughtExceptionHandler) given;";
 
-    assertThat(judgeInAProcedure(declared + start, jar -> jar.execute(new Judge()))).isTrue();
+    assertThat(judgeInAProcedure(declared + start, jar -> jar.execute(new Judge(false)))).isTrue();
+  }
+
+  @Test
+  void soIsOneWhoseTaskHasATypeOfTheJarsOwn() throws Exception {
+    String start =
+        """
+        interface Job extends Runnable {}
+        Job job = new java.util.ArrayDeque<String>()::remove;
+        Thread.ofPlatform().inheritInheritableThreadLocals(false)
+            .uncaughtExceptionHandler((Thread.UncaughtExceptionHandler) given).start(job);
+        """;
+
+    assertThat(judgeInAProcedure(start, jar -> jar.execute(new Judge(true)))).isTrue();
   }
 
   private final class Judge implements Runnable, Thread.UncaughtExceptionHandler {
+    private final boolean seesTheTrace;
+
+    Judge(boolean seesTheTrace) {
+      this.seesTheTrace = seesTheTrace;
+    }
+
     @Override
     public void run() {
       fail();
@@ -77,7 +96,11 @@ class NodeThreadsTest {
 
     @Override
     public void uncaughtException(Thread thread, Throwable failure) {
-      run();
+      if (seesTheTrace) {
+        isTheJars.complete(OtherThreads.hasFailedInAJar(thread, failure));
+      } else {
+        run();
+      }
     }
   }
 

@@ -1,8 +1,10 @@
 package io.tidemark.store.os;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,10 @@ public final class ProcessorWait {
 
   /** Asking the kernel costs as much as a short run, so runs share a reading for this long. */
   private static final long REUSE_NANOS = 50_000_000;
+
+  // The columns of a thread's counters, in nanoseconds.
+  private static final int RUN = 0;
+  private static final int WAITED = 1;
 
   private static final ThreadLocal<ProcessorWait> LATEST =
       ThreadLocal.withInitial(() -> new ProcessorWait(findOwnTask()));
@@ -43,6 +49,15 @@ public final class ProcessorWait {
     return LATEST.get().task;
   }
 
+  /** Finds another thread's folder, which Java does not name, by its exact processor time. */
+  static @Nullable Path taskThatHasRunFor(long processorNanos) {
+    try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
+      return tasks.filter(task -> counter(task, RUN) == processorNanos).findAny().orElse(null);
+    } catch (IOException | UncheckedIOException _) {
+      return null;
+    }
+  }
+
   /** What is charged of a time in which this thread and another have worked in turn. */
   public long chargedInTurnWith(ProcessorWait other, long elapsedNanos) {
     return Math.round(elapsedNanos * Math.clamp(1 - waitingShare() - other.waitingShare(), 0, 1));
@@ -62,10 +77,14 @@ public final class ProcessorWait {
   }
 
   private long waitedNanos() {
+    return counter(task, WAITED);
+  }
+
+  private static long counter(@Nullable Path task, int column) {
     try {
       return task == null
           ? 0
-          : Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 3)[1]);
+          : Long.parseLong(Files.readString(task.resolve("schedstat")).split(" ", 3)[column]);
     } catch (IOException _) {
       return 0; // The thread has ended.
     }

@@ -7,12 +7,16 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds by samples how much of a thread's time is its own doing: what it computes, and the time for
- * which it is blocked. A wait for a processor or for the JVM is not. A wait for a lock, or for a
- * jar's class to be initialised, costs what that time costs the thread that is waited for.
+ * which it is blocked. A wait for a processor or for the JVM is not. A wait for a lock, for a
+ * helper's result or for a jar's class to be initialised costs what that time costs the thread that
+ * is waited for.
  *
  * <p>One thread takes the samples, and any may ask what they have shown.
  */
@@ -30,6 +34,8 @@ public final class ThreadCharge {
   private long processorNanos;
   private long workerId;
   private long workersProcessorNanos;
+  private boolean hasSoughtWorkersTask;
+  private @Nullable Path workersTask;
   private volatile long chargedNanos;
   private volatile long heldUpNanos;
 
@@ -51,9 +57,9 @@ public final class ThreadCharge {
     processorNanos = THREADS.getThreadCpuTime(threadId);
     long cost = processorNanos - beforeNanos;
     ThreadInfo thread = THREADS.getThreadInfo(threadId);
-    if (!isReady()) {
+    if (!isReady(task)) {
       ThreadInfo worker = thread == null ? null : workerFor(thread);
-      cost += worker == null ? stretchNanos : workOf(worker.getThreadId());
+      cost += worker == null ? stretchNanos : costOf(worker, stretchNanos);
       heldUpNanos += Math.max(0, stretchNanos - cost);
     }
     cost = Math.clamp(cost, 0, stretchNanos);
@@ -84,21 +90,67 @@ public final class ThreadCharge {
       if (thread.getThreadState() == Thread.State.RUNNABLE) {
         return thread;
       }
-      thread = thread.getLockOwnerId() > 0 ? THREADS.getThreadInfo(thread.getLockOwnerId()) : null;
+      if (thread.getLockOwnerId() <= 0) {
+        return thread.getLockInfo() == null ? null : busyHelper();
+      }
+      thread = THREADS.getThreadInfo(thread.getLockOwnerId());
     }
     return null;
   }
 
-  private long workOf(long worker) {
+  /** A future does not say who is to complete it, so any helper of a jar's that computes may. */
+  private static @Nullable ThreadInfo busyHelper() {
+    return Arrays.stream(allThreads())
+        .filter(thread -> thread.getState() == Thread.State.RUNNABLE && mayServeAJar(thread))
+        .map(thread -> THREADS.getThreadInfo(thread.threadId()))
+        .filter(thread -> thread != null && !thread.isInNative())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The platform threads of the process. */
+  public static Thread[] allThreads() {
+    ThreadGroup all = Thread.currentThread().getThreadGroup();
+    while (all.getParent() != null) {
+      all = all.getParent();
+    }
+    var threads = new Thread[THREADS.getThreadCount()];
+    return Arrays.copyOf(threads, all.enumerate(threads));
+  }
+
+  /** A thread has the context class loader of the code that made it. */
+  public static boolean mayServeAJar(Thread thread) {
+    boolean isCommon =
+        thread instanceof ForkJoinWorkerThread worker
+            && worker.getPool().equals(ForkJoinPool.commonPool());
+    ClassLoader loader = thread.getContextClassLoader();
+    return (isCommon || (loader != null && ForeignFailure.JAR_LOADER.equals(loader.getName())))
+        && !Brake.hasRuns(thread);
+  }
+
+  private long costOf(ThreadInfo worker, long stretchNanos) {
     long beforeNanos = workersProcessorNanos;
-    workersProcessorNanos = THREADS.getThreadCpuTime(worker);
-    boolean isSame = worker == workerId;
-    workerId = worker;
-    return isSame && worker != threadId ? workersProcessorNanos - beforeNanos : 0;
+    workersProcessorNanos = THREADS.getThreadCpuTime(worker.getThreadId());
+    if (worker.getThreadId() != workerId || workerId == threadId) {
+      workerId = worker.getThreadId();
+      hasSoughtWorkersTask = false;
+      return 0;
+    }
+    long workNanos = workersProcessorNanos - beforeNanos;
+    return workNanos == 0 && worker.isInNative() && !isWorkerReady() ? stretchNanos : workNanos;
+  }
+
+  /** Java calls a thread runnable even while it is blocked in a read. */
+  private boolean isWorkerReady() {
+    if (!hasSoughtWorkersTask && task != null) {
+      hasSoughtWorkersTask = true;
+      workersTask = ProcessorWait.taskThatHasRunFor(workersProcessorNanos);
+    }
+    return isReady(workersTask);
   }
 
   /** Java's state of a thread does not show that it has been woken and has no processor yet. */
-  private boolean isReady() {
+  private static boolean isReady(@Nullable Path task) {
     try {
       String stat = task == null ? "" : Files.readString(task.resolve("stat"));
       return stat.startsWith(" R", stat.lastIndexOf(')') + 1); // The state follows the name.

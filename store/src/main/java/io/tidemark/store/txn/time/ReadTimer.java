@@ -31,6 +31,9 @@ public final class ReadTimer {
   private volatile long stalledNanos;
   private volatile boolean lackedIndex;
 
+  /** When the watcher first saw that the run had ended. */
+  private long endedAfterNanos = Long.MAX_VALUE;
+
   /** Null until the run begins. */
   private final AtomicReference<@Nullable RunMeter> meter = new AtomicReference<>();
 
@@ -46,16 +49,21 @@ public final class ReadTimer {
   }
 
   /**
-   * Whether the run is to be given up, though its thread is not asked.
+   * Whether the run is to be given up, for one watcher. After its end, the thread has a further
+   * time limit to hand it in.
    *
    * @param isBusy whether the thread has yet to hand the run in, even if that is over or not begun
    */
   public boolean isOverdue(long elapsedNanos, boolean isBusy) {
     RunMeter run = meter.get();
-    return elapsedNanos > options.timeLimit().toNanos()
+    long limitNanos = options.timeLimit().toNanos();
+    if (isBusy && run != null && !run.isSampling()) {
+      endedAfterNanos = Math.min(endedAfterNanos, elapsedNanos);
+    }
+    return elapsedNanos > limitNanos
         && (run == null
             || run.isOverdue(elapsedNanos, options.timeLimit())
-            || (isBusy && !run.isSampling()));
+            || (isBusy && elapsedNanos - limitNanos > endedAfterNanos));
   }
 
   /** The run has asked for an index of the record that this node is still building. */

@@ -2,6 +2,7 @@ package io.tidemark.store.txn.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.Futures;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Principal;
@@ -19,10 +20,16 @@ import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.window.WindowLimits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Pipe;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
@@ -119,6 +126,42 @@ class RunMeterTest {
     assertGivenUpWith(ErrorCode.PROCEDURE_FAILED);
   }
 
+  @Test
+  void soIsOneWhoseLocksOwnerIsBlockedInARead() throws IOException {
+    Pipe pipe = Pipe.open();
+    try (var source = pipe.source();
+        var sink = pipe.sink()) {
+      var _ = release.thenRun(() -> call(() -> sink.write(ByteBuffer.allocate(1))));
+      Thread holder = beginBehindTheLockOf(() -> call(() -> source.read(ByteBuffer.allocate(1))));
+      while (!Arrays.toString(holder.getStackTrace()).contains("read0")) {
+        LockSupport.parkNanos(100_000);
+      }
+
+      assertGivenUpWith(ErrorCode.PROCEDURE_FAILED);
+    }
+  }
+
+  @Test
+  void aCallThatAwaitsAHelperWithoutAProcessorSucceeds() {
+    var isWorking = new CompletableFuture<Boolean>();
+    ForkJoinPool.commonPool()
+        .execute(
+            () -> {
+              isWorking.complete(true);
+              spin();
+            });
+    isWorking.join();
+    begin(release::join);
+
+    pass(LIMIT.multipliedBy(2));
+
+    assertSucceeds();
+  }
+
+  private static void call(Callable<Integer> transfer) {
+    assertThat(Futures.getUnchecked(Futures.submit(transfer, Runnable::run))).isOne();
+  }
+
   private void spin() {
     while (!release.isDone()) {
       Thread.onSpinWait();
@@ -185,6 +228,9 @@ class RunMeterTest {
     assertThat(watched.isOverdue(clock.nowNanos(), /* isBusy= */ false)).isFalse();
     release.complete(true);
     assertThat(ending.join()).isInstanceOf(Prepared.Ending.Ran.class);
+    assertThat(watched.isOverdue(clock.nowNanos(), /* isBusy= */ true))
+        .as("before it is handed in")
+        .isFalse();
   }
 
   private void assertGivenUpWith(ErrorCode code) {
