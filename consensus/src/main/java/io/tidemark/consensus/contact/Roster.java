@@ -149,6 +149,7 @@ public final class Roster {
         state.boots().before(to),
         health.stopping(),
         others().stream().filter(other -> !other.reachable(now)).map(Contact::name).toList(),
+        state.jump(),
         state.sightings(),
         state.floors().proofs());
   }

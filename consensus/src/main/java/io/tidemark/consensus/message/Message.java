@@ -235,6 +235,15 @@ public sealed interface Message {
   }
 
   /**
+   * The term that a member has chosen for a recovery.
+   *
+   * @param starts a hash of the voters' starts that the recovery goes on with
+   */
+  record Jump(long starts, long term) {
+    public static final Jump NONE = new Jump(0, 0);
+  }
+
+  /**
    * Answers a {@link Hello}.
    *
    * @param stamp the hello's, on the asker's clock
@@ -253,6 +262,7 @@ public sealed interface Message {
    *     not
    * @param stopping whether its process is about to end
    * @param unreached the names of the members that do not answer it
+   * @param jump that of the last recovery which this process was ordered to make
    */
   record Report(
       Origin from,
@@ -278,6 +288,7 @@ public sealed interface Message {
       long priorBoot,
       boolean stopping,
       List<String> unreached,
+      Jump jump,
       List<Sighting> sightings,
       Proofs proofs)
       implements Control, Gossip {

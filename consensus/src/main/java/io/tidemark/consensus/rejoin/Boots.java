@@ -71,7 +71,12 @@ public final class Boots {
 
   /** Whether two boots of one member are equal but for a {@linkplain #afterRecovery recovery}. */
   static boolean isSameStart(long one, long other) {
-    return (int) one == (int) other;
+    return startOf(one) == startOf(other);
+  }
+
+  /** The random part of a boot, which a recovery leaves as it is. */
+  static int startOf(long boot) {
+    return (int) boot;
   }
 
   /**

@@ -25,7 +25,7 @@ public record RecoveryOrder(
 
   private static final long MILLIS_PER_TERM = 10;
 
-  /** The nodes of one recovery each add their jump, which can put its term this far ahead. */
+  /** Before 0.6.0 each node of a recovery added its jump, which put its term up to so far ahead. */
   private static final long MOST_OWN_JUMPS = Membership.MAX_MEMBERS * TERM_JUMP;
 
   private static final long SECONDS_PER_DAY = Duration.ofDays(1).toSeconds();

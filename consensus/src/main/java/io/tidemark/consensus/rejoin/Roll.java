@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * before that must answer too. If a later change has been committed, one of these holds it.
  */
 public final class Roll {
+  /** Any large odd number does, since starts are random. */
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
   private final Report own;
   private final Report best;
   private final Map<NodeId, Report> answers = new TreeMap<>();
@@ -192,6 +195,17 @@ public final class Roll {
   /** The starts that have answered, of those that must. */
   public List<Origin> boots() {
     return awaited.stream().map(answers::get).filter(Objects::nonNull).map(Report::from).toList();
+  }
+
+  /** The same on every member that has answers from the same starts of the same voters. */
+  long hashOfVotersStarts() {
+    long hash = 0;
+    for (Origin start : boots()) {
+      if (required.contains(start.node())) {
+        hash = hash * HASH_MULTIPLIER + Boots.startOf(start.boot());
+      }
+    }
+    return hash;
   }
 
   /** Those that must answer and have not. */

@@ -110,7 +110,7 @@ public final class RollCall implements RaftRole {
   void onReport(Report report) {
     if (state.recoveryIsOutdatedBy(report)) {
       host.note("calls its recovery off: " + report.from().member() + " has started or returned");
-      state.setRecovery(null);
+      state.endRecovery();
       previousPass = null;
       copy = null;
     }
@@ -139,7 +139,8 @@ public final class RollCall implements RaftRole {
       previousPass = null;
       passBeganAt = now;
     }
-    state.setRecovery(new RecoveryOrder(roll.boots(), roll.absent(), lost, now, date));
+    var order = new RecoveryOrder(roll.boots(), roll.absent(), lost, now, date);
+    state.beginRecovery(order, roll, floors.binding(roll.history(), now));
     return planOf(roll, now);
   }
 
@@ -227,9 +228,9 @@ public final class RollCall implements RaftRole {
     if (Stream.concat(floors.lacking().stream().map(Floor::id), Stream.ofNullable(floors.dropped()))
         .anyMatch(id -> !MissingCommits.isNamed(id, recovery.lost()))) {
       host.note("calls its recovery off: it would lose commits that were not named");
-      state.setRecovery(null);
+      state.endRecovery();
     } else {
-      floors.giveUpBefore(new Epoch(history, state.term()));
+      floors.giveUpBefore(new Epoch(history, Math.min(state.jump().term(), state.term())));
     }
   }
 

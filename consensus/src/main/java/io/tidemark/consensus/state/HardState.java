@@ -6,6 +6,7 @@ import io.tidemark.api.TxId;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.message.Message.DiskState;
+import io.tidemark.consensus.message.Message.Jump;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Message.Sighting;
@@ -13,6 +14,7 @@ import io.tidemark.consensus.rejoin.Boots;
 import io.tidemark.consensus.rejoin.LostTime;
 import io.tidemark.consensus.rejoin.RecoveryOrder;
 import io.tidemark.consensus.rejoin.Roll;
+import io.tidemark.consensus.rejoin.SharedJump;
 import io.tidemark.log.CleanStop;
 import io.tidemark.log.Floor;
 import io.tidemark.log.Log;
@@ -41,6 +43,7 @@ public final class HardState {
   private final LostTime lostTime;
   private final Floors floors;
   private final RandomGenerator random;
+  private final SharedJump jump = new SharedJump();
   private final long promiseNanos;
   private long boot;
   private long startedAt;
@@ -188,7 +191,7 @@ public final class HardState {
   private void restart(long now) {
     cold = true;
     confirmed = false;
-    recovery = null;
+    endRecovery();
     startedAt = now;
     become(boots.next(random));
   }
@@ -365,8 +368,7 @@ public final class HardState {
 
   public void confirm(String how) {
     confirmed = true;
-
-    recovery = null;
+    endRecovery();
     host.witness(witnessed);
     host.note("is confirmed by " + how);
   }
@@ -410,7 +412,7 @@ public final class HardState {
       host.note("is unconfirmed: it holds commits that a recovery gave up");
     }
     confirmed = false;
-    recovery = null;
+    endRecovery();
   }
 
   /**
@@ -447,8 +449,19 @@ public final class HardState {
   }
 
   /** It outlasts a roll call that has to begin again, but not this boot's confirmation. */
-  public void setRecovery(@Nullable RecoveryOrder leave) {
-    recovery = leave;
+  public void beginRecovery(RecoveryOrder order, Roll roll, List<Floor> proved) {
+    recovery = order;
+    jump.begin(order.lost().stream().mapToLong(TxId::term).reduce(log.committed().term(), Math::max));
+    var _ = jump.choose(order, roll, highestTerm(roll, proved));
+  }
+
+  public void endRecovery() {
+    recovery = null;
+    jump.forgetIfAbove(term());
+  }
+
+  public Jump jump() {
+    return jump.own();
   }
 
   public boolean recoveryIsOutdatedBy(Report report) {
@@ -475,14 +488,18 @@ public final class HardState {
   /** Ends a roll call, in the highest term that it found or, to recover, far above. */
   public void adoptRollCall(Roll roll, List<Floor> proved) {
     confirmed = false;
-    long highest = Math.max(roll.highestTerm(), term());
-    for (Floor floor : proved) {
-      highest = Math.max(highest, floor.id().term());
-    }
+    long highest = highestTerm(roll, proved);
     if (recovery != null) {
-      highest = recovery.termAfter(highest, roll.best().from().incarnation());
-      hearOfRecovery(highest);
+      long first = jump.choose(recovery, roll, highest);
+      hearOfRecovery(first);
+      enter(first);
     }
     enter(highest);
+  }
+
+  private long highestTerm(Roll roll, List<Floor> proved) {
+    return proved.stream()
+        .mapToLong(floor -> floor.id().term())
+        .reduce(Math.max(roll.highestTerm(), term()), Math::max);
   }
 }

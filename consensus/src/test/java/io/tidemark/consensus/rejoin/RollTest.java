@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.message.Message.DiskState;
+import io.tidemark.consensus.message.Message.Jump;
 import io.tidemark.consensus.message.Message.Origin;
 import io.tidemark.consensus.message.Message.Report;
 import io.tidemark.consensus.message.Proofs;
@@ -83,6 +84,7 @@ class RollTest {
         0,
         false,
         List.of(),
+        Jump.NONE,
         List.of(),
         Proofs.NONE);
   }

@@ -300,6 +300,8 @@ public final class MessageCodec {
         .setRemembers(m.remembers())
         .setPriorBoot(m.priorBoot())
         .setStopping(m.stopping())
+        .setJumpStarts(m.jump().starts())
+        .setJumpTerm(m.jump().term())
         .addAllUnreached(m.unreached());
   }
 
@@ -330,6 +332,7 @@ public final class MessageCodec {
         m.getPriorBoot(),
         m.getStopping(),
         List.copyOf(m.getUnreachedList()),
+        new Message.Jump(m.getJumpStarts(), natural(m.getJumpTerm())),
         sightings,
         proofs);
   }

@@ -116,6 +116,7 @@ class MessageCodecTest {
               11,
               true,
               List.of("b"),
+              new Message.Jump(-3, 4),
               SEEN,
               PROOFS),
           new CopyRequest(FROM, new TxId(5, 50), ID),
