@@ -1,6 +1,6 @@
 # After `recover`, `cert` found no leader whenever one of the nodes was elected
 
-Kind: availability. State: partly fixed; open if no follower has a certificate that the folder trusts.
+Kind: availability. State: fixed.
 
 **Found by** reading, after `LostRevocationIT` had failed once in its set-up. That run kept no message, so it may have had another cause.
 
@@ -19,6 +19,9 @@ Kind: availability. State: partly fixed; open if no follower has a certificate t
 | `recover` strikes the revocation from the folder | Other copies of the folder would keep it, and so would this one after a recovery through the API |
 
 **The same belief elsewhere.** `replace` and `member remove` revoked only what the folder had not, and so left such a certificate valid while they said that it was revoked. They now also go by `sys.revoked`, if they can read it.
-The test is `MemberCommandTest.aCertificateThatARecoveryHasKeptIsRevokedAgainWhenItsNodeLeaves`, seen to fail without that. `cert list` still calls the certificate revoked while it is in use.
+The test is `MemberCommandTest.aCertificateThatARecoveryHasKeptIsRevokedAgainWhenItsNodeLeaves`, seen to fail without that. `cert list` called the certificate revoked while it was in use. Since 0.6.0 it asks the cluster, and calls it `kept` (`theRegisterGoesByWhatTheClusterHasRevoked`).
 
-**What is left.** With no such follower, as in a cluster of one, the node first needs a new certificate from `cert rotate`. That is a [known issue](../../docs/known-issues.md#open-bugs), and the remedy has only been read from the code.
+**With no such follower,** as in a cluster of one, release 0.5.0 still found no leader. Such a leader is now asked if a majority of the folder's voters follow it, no node that answers follows another,
+and its own `sys.revoked` lacks the certificate. No other cluster can then have shut it out. The test is `NodesTest.aLoneLeaderWhoseCertificateARecoveryHasKeptIsAsked`, which had been expected to fail.
+
+The price is that the command believes a thief who has a lone node's revoked key and its address. Every other caller that knows only one node does too.

@@ -28,6 +28,7 @@ import io.tidemark.server.identity.Pem;
 import io.tidemark.server.placement.AddressBook;
 import io.tidemark.server.placement.NodeRegister;
 import io.tidemark.wire.Pages;
+import io.tidemark.log.Membership;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ApplicationStatus;
@@ -63,6 +64,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -191,13 +193,23 @@ public final class Nodes implements AutoCloseable {
     return Await.value(node + " to answer", PATIENCE, () -> status(node));
   }
 
-  /** The certificate that a node shows on a new connection, unless it is silent. */
+  /** What the certificate says that a node shows, unless the node is silent. */
   public Optional<Identity> presented(String node) {
+    Optional<X509Certificate> shown = certificateOf(node);
+    try {
+      return shown.isEmpty() ? Optional.empty() : Optional.of(Identity.of(shown.get()));
+    } catch (CertificateException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** The certificate that a node shows on a new connection, unless it is silent. */
+  public Optional<X509Certificate> certificateOf(String node) {
     ManagedChannel channel = connect(whereabouts.addressOf(node));
     try {
       SSLSession session = onceWarm(() -> sessionOf(channel));
-      return Optional.of(Identity.of((X509Certificate) session.getPeerCertificates()[0]));
-    } catch (StatusRuntimeException | SSLPeerUnverifiedException | CertificateException e) {
+      return Optional.of((X509Certificate) session.getPeerCertificates()[0]);
+    } catch (StatusRuntimeException | SSLPeerUnverifiedException e) {
       return Optional.empty();
     } finally {
       channel.shutdownNow();
@@ -252,14 +264,26 @@ public final class Nodes implements AutoCloseable {
     if (status(node).isPresent()) {
       return true;
     }
+    return lasts(() -> status(leader).filter(status -> hears(status, List.of(node))).isPresent());
+  }
+
+  /** Whether any of these listeners goes on hearing from a leader, or from one of those members. */
+  public boolean isHeardFrom(Collection<String> members, Collection<String> listeners) {
+    return lasts(
+        () ->
+            statuses(listeners).values().stream()
+                .anyMatch(status -> status.getHasLease() || hears(status, members)));
+  }
+
+  private static boolean hears(NodeStatus listener, Collection<String> members) {
+    return listener.getReplicasList().stream()
+        .anyMatch(member -> members.contains(member.getName()) && member.getReachable());
+  }
+
+  /** Whether a sign of life is still there when a node that had stopped would have been missed. */
+  private static boolean lasts(BooleanSupplier sign) {
     try {
-      Await.until(
-          "the leader to miss " + node,
-          SILENCE_NOTICED,
-          () ->
-              status(leader).stream()
-                  .flatMap(status -> status.getReplicasList().stream())
-                  .noneMatch(member -> member.getName().equals(node) && member.getReachable()));
+      Await.until("silence", SILENCE_NOTICED, () -> !sign.getAsBoolean());
       return false;
     } catch (Await.Timeout _) {
       return true;
@@ -528,7 +552,7 @@ public final class Nodes implements AutoCloseable {
 
   /**
    * A recovery leaves the nodes that it goes on with their certificates, even those that the folder
-   * has revoked. Only a follower that the folder trusts can say so.
+   * has revoked. A follower that the folder trusts can say so, or else a leader with no rival.
    */
   private boolean isAccepted(String leader, Collection<NodeStatus> all) {
     Set<String> revoked = revokedInFolder();
@@ -544,7 +568,21 @@ public final class Nodes implements AutoCloseable {
                 .filter(
                     node ->
                         presented(node).filter(own -> !revoked.contains(own.serial())).isPresent())
-                .anyMatch(follower -> accepts(follower, serial.get())));
+                .anyMatch(follower -> accepts(follower, serial.get()))
+            || (hasNoRival(leader, all) && accepts(leader, serial.get())));
+  }
+
+  /** Whether most of the folder's voters follow it, so that no others can have shut it out. */
+  private boolean hasNoRival(String leader, Collection<NodeStatus> all) {
+    List<String> voters = names().stream().filter(n -> ClusterFolder.votes(folder(), n)).toList();
+    List<NodeStatus> led = all.stream().filter(each -> !each.getLeader().isEmpty()).toList();
+    return led.stream().allMatch(each -> each.getLeader().equals(leader))
+        && led.stream().map(NodeStatus::getNode).filter(voters::contains).count()
+            >= Membership.majorityOf(voters.size());
+  }
+
+  private Path folder() {
+    return Path.of(cluster.get().ca()).resolveSibling("..");
   }
 
   private boolean accepts(String node, String serial) {
@@ -558,7 +596,7 @@ public final class Nodes implements AutoCloseable {
 
   private Set<String> revokedInFolder() {
     try {
-      return ClusterFolder.revokedIn(Path.of(cluster.get().ca()).resolveSibling(".."));
+      return ClusterFolder.revokedIn(folder());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -10,7 +10,6 @@ import io.grpc.stub.StreamObserver;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ChangeMemberRequest;
@@ -83,9 +82,6 @@ class NodesTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "Only a follower can say that a recovery has kept its leader's certificate",
-      failsWith = "in vain for a leader")
   void aLoneLeaderWhoseCertificateARecoveryHasKeptIsAsked() throws IOException {
     folder.noteRevoked(start("real", "real", 2));
 

@@ -228,10 +228,20 @@ public final class CertCommand {
 
   @Command(
       description = "List the certificates that this folder issued, the first to expire first.")
-  void list() throws IOException {
+  void list(@Mixin AdminOption admin) throws IOException {
+    Register register = register();
+    try (var nodes = admin.connect(folder.cluster())) {
+      if (nodes.leader(Hosts.existing(folder.cluster())).isEmpty()) {
+        throw new IOException("no leader answers");
+      }
+      register.catchUp(nodes);
+    } catch (IOException | IllegalStateException e) {
+      System.err.println(
+          "tidemark: warning: the states are those that this folder knows: " + e.getMessage());
+    }
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("NAME", "ROLE", "SERIAL", "EXPIRES", "STATE"));
-    for (Entry entry : register().entries()) {
+    for (Entry entry : register.entries()) {
       Identity identity = entry.identity();
       rows.add(
           List.of(
@@ -239,7 +249,7 @@ public final class CertCommand {
               role(identity),
               identity.serial(),
               identity.expiry().toString(),
-              entry.state().word));
+              register.describe(entry)));
     }
     System.out.println(Text.table(rows));
   }

@@ -35,14 +35,17 @@ public final class MemberCommand {
     Member at = given.getFirst();
     var member = new Member(name, at.region(), at.peer(), at.url());
     Inventory cluster = folder.cluster();
-    if (cluster.names().contains(name) && !cluster.node(name).url().equals(member.url())) {
-      throw new IllegalArgumentException(
-          name + " is a member already, at another address; 'tidemark replace' moves it");
+    if (cluster.names().contains(name)) {
+      requireSamePlace(member, cluster.node(name).url().toString());
     }
     var files = new MemberFiles(cluster, folder.path());
     files.place(member);
     try (var nodes = admin.connect(cluster)) {
-      files.requireCurrent(nodes, name);
+      NodeStatus leader = files.requireCurrent(nodes, name);
+      // Another copy of the folder may have given the name away.
+      leader.getReplicasList().stream()
+          .filter(listed -> listed.getName().equals(name) && MemberFiles.isMember(listed))
+          .forEach(listed -> requireSamePlace(member, listed.getUrl()));
       int generation = nodes.changeMember(Kind.ADD, name).getGeneration();
       Unfinished.after(
           name + " is a member",
@@ -53,7 +56,9 @@ public final class MemberCommand {
               ClusterFolder.open(folder.path()).noteVotes(name, false);
             }
             files.write();
-            nodes.announce(AddressBook.Listing.of(member.withGeneration(generation)));
+            if (generation > 0) { // A founder is in every file, and would pass for a new machine.
+              nodes.announce(AddressBook.Listing.of(member.withGeneration(generation)));
+            }
           });
     }
     System.out.printf(
@@ -63,6 +68,14 @@ public final class MemberCommand {
           2. if it is to vote, run 'tidemark member promote %s' once it has caught up
         """,
         name, folder.path().resolve(name), member.url().getHost(), name);
+  }
+
+  private static void requireSamePlace(Member member, String knownUrl) {
+    if (!knownUrl.equals(member.url().toString())) {
+      throw new IllegalArgumentException(
+          "%s is a member already, at another address, %s; 'tidemark replace' moves it"
+              .formatted(member.name(), knownUrl));
+    }
   }
 
   @Command(name = "promote", description = "Make a node that has caught up a voter.")
@@ -82,8 +95,8 @@ public final class MemberCommand {
     boolean inFolder = files.drop(name);
     List<String> staying = cluster.names().stream().filter(n -> !n.equals(name)).toList();
     try (var nodes = admin.connect(cluster)) {
-      files.requireCurrent(nodes, name);
-      NodeStatus before = nodes.awaitStatus(nodes.awaitLeader());
+      NodeStatus before = files.requireCurrent(nodes, name);
+      files.noteCertificateInUse(name, nodes);
       Optional<Replica> counted =
           before.getReplicasList().stream().filter(r -> r.getName().equals(name)).findAny();
       int generation =

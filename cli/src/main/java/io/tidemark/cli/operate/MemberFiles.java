@@ -1,6 +1,7 @@
 package io.tidemark.cli.operate;
 
-import com.google.common.collect.Iterables;
+import java.util.stream.Stream;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.FolderKeyrings;
 import io.tidemark.admin.Inventory;
@@ -29,7 +30,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.security.cert.X509Certificate;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +57,14 @@ final class MemberFiles {
   /**
    * Refuses a folder that has missed a change of members, as its files would cut a member off. A
    * command about one of those members may go on, since that is how the folder is mended.
+   *
+   * @return the leader's status
    */
-  void requireCurrent(Nodes nodes, String subject) {
-    requireCurrent(nodes.awaitStatus(nodes.awaitLeader()), subject);
+  @CanIgnoreReturnValue
+  NodeStatus requireCurrent(Nodes nodes, String subject) {
+    NodeStatus leader = nodes.awaitStatus(nodes.awaitLeader());
+    requireCurrent(leader, subject);
+    return leader;
   }
 
   /**
@@ -64,20 +72,14 @@ final class MemberFiles {
    * expired certificates must still be renewed.
    */
   void requireCurrentIfAnyAnswers(Nodes nodes) {
-    // RFC 6761 reserves these names for hosts that do not exist, so they need no look-up.
-    List<String> real =
-        nodes.names().stream()
-            .filter(name -> !inventory.node(name).url().getHost().matches(".*\\.invalid\\.?"))
-            .toList();
-    nodes.statuses(real).values().stream()
+    nodes.statuses(Hosts.existing(inventory)).values().stream()
         .max(Comparator.comparingLong(node -> node.getCommitted().getSeqno()))
         .ifPresent(best -> requireCurrent(best, ""));
   }
 
   private void requireCurrent(NodeStatus leader, String subject) {
     Map<String, String> differences = new LinkedHashMap<>();
-    for (Replica replica :
-        Iterables.concat(leader.getReplicasList(), leader.getUnlistedReplicasList())) {
+    for (Replica replica : replicasOf(leader)) {
       String name = replica.getName();
       Member known = model.member(name).orElse(null);
       if (isMember(replica) && known == null) {
@@ -99,6 +101,12 @@ final class MemberFiles {
               + " 'replace' shuts the present machine out");
     }
     System.err.println("tidemark: warning: " + problem + ". Install no node.toml from it yet");
+  }
+
+  /** Those of the node's own file, and those that only its log has. */
+  static List<Replica> replicasOf(NodeStatus node) {
+    return Stream.concat(node.getReplicasList().stream(), node.getUnlistedReplicasList().stream())
+        .toList();
   }
 
   /** The leader's own file may still list a removed member, which has no generation. */
@@ -139,6 +147,19 @@ final class MemberFiles {
   /** The member's generation in the files as they were read, or 0. */
   int generationOf(String name) {
     return model.member(name).map(Member::generation).orElse(0);
+  }
+
+  /**
+   * Adds the certificate that a running member shows to the register, so that {@link #revoke} finds
+   * it though another copy of the folder has issued it.
+   */
+  void noteCertificateInUse(String name, Nodes nodes) throws IOException {
+    if (nodes.members().contains(name) && nodes.status(name).isPresent()) {
+      Optional<X509Certificate> shown = nodes.certificateOf(name);
+      if (shown.isPresent()) {
+        new Register(inventory, folder).adopt(shown.get(), new Principal(name, Role.NODE));
+      }
+    }
   }
 
   /** Revokes every certificate of the node: after a rotation it may hold an earlier one. */

@@ -14,6 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import io.tidemark.replica.answer.Revocations;
+import io.tidemark.server.identity.Pem;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -79,6 +83,33 @@ final class Register {
     return entries().stream()
         .filter(entry -> entry.identity().principal().equals(holder) && !isRevoked(entry))
         .toList();
+  }
+
+  /** The entry's state in a word, by the cluster's revocations once it has {@link #catchUp}. */
+  String describe(Entry entry) {
+    if (revokedInCluster == null) {
+      return entry.state().word;
+    }
+    if (revokedInCluster.contains(entry.identity().serial())
+        || revokedInCluster.contains(Revocations.NAME_PREFIX + entry.name())) {
+      return State.REVOKED.word;
+    }
+    return entry.state() == State.REVOKED ? "kept" : entry.state().word;
+  }
+
+  /** Takes in this holder's certificate, unless the register has it, or it is somebody else's. */
+  void adopt(X509Certificate certificate, Principal holder) throws IOException {
+    Identity identity;
+    try {
+      identity = Identity.of(certificate);
+    } catch (CertificateException e) {
+      throw new IOException(e);
+    }
+    if (identity.principal().equals(holder)
+        && entries().stream().noneMatch(entry -> entry.identity().equals(identity))) {
+      Path replaced = Files.createDirectories(certs.resolve(State.REPLACED.word));
+      Pem.writeCertificate(replaced.resolve(identity.serial() + ".pem"), certificate);
+    }
   }
 
   private boolean isRevoked(Entry entry) {

@@ -43,6 +43,7 @@ public final class ReplaceCommand implements Callable<Integer> {
             node + " is running, so nothing was done; check the name, and stop it or add --force");
       }
       files.requireCurrent(nodes, node);
+      files.noteCertificateInUse(node, nodes);
       int generation = nodes.changeMember(ChangeMemberRequest.Kind.REPLACE, node).getGeneration();
       Unfinished.after(
           "the old " + node + " is shut out and no longer counts",

@@ -31,8 +31,6 @@ public final class Introductions {
   }
 
   void hear(NodeId from, String introduction) {
-    if (!introduction.isEmpty()) {
-      listener.accept(from, introduction);
-    }
+    listener.accept(from, introduction);
   }
 }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The machines that have joined and left, which a node adds to what its configuration says. For one
  * and the same machine the configuration wins, so an operator can move a node while the cluster can
- * commit nothing.
+ * commit nothing. Only that machine's own word overrules it, in {@link KnownAddresses}.
  *
  * @param incarnation the cluster's when this was written. A restored one has other machines
  * @param changes the last change of each name, oldest first
@@ -57,6 +57,10 @@ public record AddressBook(long incarnation, List<Listing> changes) {
       return new Listing(name, generation, null, null, null);
     }
 
+    private boolean supersedes(Listing other) {
+      return name.equals(other.name) && peer != null && generation > other.generation;
+    }
+
     /** Null for a removal. It refuses an address that no configuration could have. */
     @Nullable Member toMember() {
       try {
@@ -69,10 +73,16 @@ public record AddressBook(long incarnation, List<Listing> changes) {
     }
   }
 
-  /** This book with one more change. A book of another incarnation counts as empty. */
+  /**
+   * This book with one more change, unless it lists that very change or a later machine of that
+   * name. A book of another incarnation counts as empty.
+   */
   AddressBook with(Listing change, long presentIncarnation) {
     var _ = change.toMember();
     List<Listing> all = new ArrayList<>(incarnation == presentIncarnation ? changes : List.of());
+    if (all.stream().anyMatch(listed -> listed.equals(change) || listed.supersedes(change))) {
+      return this;
+    }
     all.removeIf(earlier -> earlier.name().equals(change.name()));
     all.add(change);
     if (all.size() > MOST_NAMES) {

@@ -115,9 +115,12 @@ public final class NodeRegister implements Application {
 
   private @Nullable Object list(Transaction tx, AddressBook.Listing change) {
     Activation.requireAdmin(tx, "change a node's address");
-    put(tx, ADDRESSES, addresses(tx).with(change, incarnation));
-    // A machine's successor does not inherit its drain.
-    put(tx, PLACEMENT, placement(tx, incarnation).withDrained(change.name(), false));
+    AddressBook before = addresses(tx);
+    AddressBook after = before.with(change, incarnation);
+    put(tx, ADDRESSES, after);
+    if (!after.equals(before)) { // A machine's successor does not inherit its drain.
+      put(tx, PLACEMENT, placement(tx, incarnation).withDrained(change.name(), false));
+    }
     return null;
   }
 

@@ -1,5 +1,6 @@
 package io.tidemark.server.placement;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -35,6 +36,15 @@ class AddressBookTest {
   void aRemovalDropsThatMachineButNotALaterOneOfItsName() {
     assertThat(hosts(book(Listing.removed("b", 2)))).containsExactly("a1");
     assertThat(hosts(book(Listing.removed("b", 1)))).containsExactly("a1", "b1");
+  }
+
+  @Test
+  void aRepeatedListingChangesNothingAndNeitherDoesThatOfAnEarlierMachine() {
+    AddressBook book = book(at("c", 4, "c1"), at("d", 5, "d1"));
+
+    assertThat(book.with(at("c", 4, "c1"), 0)).isEqualTo(book);
+    assertThat(book.with(at("c", 3, "c0"), 0)).isEqualTo(book);
+    assertThat(book.with(Listing.removed("c", 3), 0)).isEqualTo(book);
   }
 
   @Test
@@ -90,6 +100,26 @@ class AddressBookTest {
     known.hearIntroduction(newcomer, lost);
     known.forgetLostIntroductions(lost.written()::equals);
     assertThat(known.applyTo(FILE_OF_A).memberNames()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aStandInIsFoundWhereItSaysItIsUntilItsNameGreetsFromElsewhere(@TempDir Path data) {
+    Listing standIn = at("b", 2, "b2");
+    var machine = new NodeId("b", 2);
+    var edition = new Edition(new TxId(9, 5), book(standIn));
+    var known = new KnownAddresses(new FileDisk(data), () -> {});
+    known.offer(edition);
+    String greeting = known.introductionOf(requireNonNull(standIn.toMember()));
+    String movedByHand = known.introductionOf(requireNonNull(at("b", 2, "b1").toMember()));
+
+    for (String other : List.of(movedByHand, "", edition.toJson())) {
+      known.hearGreeting(machine, greeting, _ -> false);
+      assertThat(known.applyTo(FILE_OF_A).members()).contains(standIn.toMember());
+
+      known.hearGreeting(machine, other, _ -> false);
+      assertThat(known.applyTo(FILE_OF_A)).isEqualTo(FILE_OF_A);
+    }
+    assertThat(Edition.parse(greeting)).as("as release 0.5.0 reads it").isEqualTo(edition);
   }
 
   @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Metadata;
 import io.grpc.Status.Code;
+import io.tidemark.wire.Wire;
 import io.grpc.StatusRuntimeException;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
@@ -33,7 +35,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -228,7 +229,9 @@ class FoundIT {
       var _ = nodes.stub("a-1", Duration.ofMinutes(1)).found(request);
       return true;
     } catch (StatusRuntimeException e) {
-      if (Set.of(Code.INVALID_ARGUMENT, Code.PERMISSION_DENIED).contains(e.getStatus().getCode())) {
+      Metadata trailers = e.getTrailers();
+      boolean isAnswer = trailers != null && trailers.containsKey(Wire.FAILURE_TRAILER);
+      if (isAnswer || e.getStatus().getCode() != Code.UNAVAILABLE) {
         throw e;
       }
       return false;
