@@ -726,6 +726,7 @@ paths:
         - {name: nodes, in: query, description: "The voters to go on with, with commas between. Without it, all.", schema: {type: string}}
         - {name: revoked, in: query, description: "Revocations that must outlast the loss, with commas between: serial numbers, and name/NAME.", schema: {type: string}}
         - {name: give_up, in: query, description: "The proved commits to lose, with commas between: the last missing ID in each term.", schema: {type: string}}
+        - {name: keep, in: query, description: "The end of the best log, as a refusal names it, to commit its entries that are in doubt.", schema: {type: string}}
       responses: *done
 
   /v1/archive/waive:

@@ -261,8 +261,24 @@ public final class Admin {
       Collection<String> survivors,
       Collection<String> revoked,
       Collection<TxId> giveUp) {
+    return recover(node, survivors, revoked, giveUp, TxId.ZERO);
+  }
+
+  /**
+   * As {@link #recover(String, Collection, Collection, Collection)}, for a log whose last entries
+   * are in doubt. They are committed, though they may have been reported Invalid.
+   *
+   * @param keep the end of that log, as the node's refusal names it
+   */
+  public String recover(
+      String node,
+      Collection<String> survivors,
+      Collection<String> revoked,
+      Collection<TxId> giveUp,
+      TxId keep) {
     var request =
         RecoverRequest.newBuilder()
+            .setKeep(Wire.version(keep))
             .setAcceptRisk(true)
             .addAllNodes(survivors)
             .addAllRevoked(revoked)

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AdminCommand extends Query<String> {
   private @Nullable TidemarkException doubt;
+  private boolean isUnanswered;
 
   AdminCommand(Route route, Request.Builder request) {
     super(route, request, (reply, from) -> reply.getAdmin().getMessage());
@@ -24,7 +25,19 @@ final class AdminCommand extends Query<String> {
   }
 
   @Override
+  void abandoned() {
+    isUnanswered = true;
+  }
+
+  @Override
   TidemarkException verdict(TidemarkException error) {
-    return doubt == null ? error : doubt;
+    if (doubt != null) {
+      return doubt;
+    }
+    return isUnanswered || openAttempts > 0
+        ? new TidemarkException(
+            ErrorCode.UNKNOWN,
+            "an attempt got no answer, and may still take effect (%s)".formatted(error.getMessage()))
+        : error;
   }
 }

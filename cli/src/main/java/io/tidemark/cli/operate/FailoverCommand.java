@@ -9,15 +9,17 @@ import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
 import io.tidemark.cli.user.FolderOption;
 import io.tidemark.cli.user.RecoverCommand;
+import io.tidemark.cli.user.RecoveryOrders;
 import io.tidemark.wire.v1.Replica;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,6 +40,8 @@ public final class FailoverCommand implements Callable<Integer> {
 
   @Mixin FolderOption folder = new FolderOption();
   @Mixin AdminOption admin = new AdminOption();
+
+  @Mixin RecoveryOrders orders = new RecoveryOrders();
 
   @Parameters(index = "0", paramLabel = "REGION")
   String region = "";
@@ -76,11 +80,41 @@ public final class FailoverCommand implements Callable<Integer> {
     if (!acceptRisk) {
       throw new IllegalArgumentException(RecoverCommand.RISK + " Add --accept-risk to go on.");
     }
-    new StandIns(folder, admin, Duration.ofSeconds(seconds)).recoverWith(region, standIns);
-    Unfinished.after("the cluster is recovered", this::moveVotes);
+    orders.requireValid();
+    new StandIns(folder, admin, orders, Duration.ofSeconds(seconds)).recoverWith(region, standIns);
+    Unfinished.after(
+        "the cluster is recovered",
+        () -> {
+          repeatLostRemovals();
+          moveVotes();
+        });
     System.out.println(
         "Only administrators may be served so far. Check 'tidemark scan sys.revoked', and then run 'tidemark cert confirm-revocations'.");
     return 0;
+  }
+
+  /** The log that was left may have missed a removal, and would make the folder seem out of date. */
+  private void repeatLostRemovals() throws IOException {
+    Inventory cluster = folder.cluster();
+    List<Replica> replicas;
+    try (var nodes = admin.connect(cluster)) {
+      replicas = replicasOf(nodes);
+    }
+    for (Replica replica : replicas) {
+      if (MemberFiles.isMember(replica)
+          && !replica.getReachable()
+          && !cluster.names().contains(replica.getName())
+          && Files.exists(folder.path().resolve(replica.getName()))) {
+        members().remove(replica.getName());
+      }
+    }
+  }
+
+  private MemberCommand members() {
+    var members = new MemberCommand();
+    members.folder = folder;
+    members.admin = admin;
+    return members;
   }
 
   private void moveVotes() throws IOException {
@@ -93,9 +127,15 @@ public final class FailoverCommand implements Callable<Integer> {
       List<Replica> replicas = replicasOf(nodes);
       voters = replicas.stream().filter(each -> !each.getNonVoter()).map(Replica::getName).toList();
       new MemberFiles(cluster, folder.path()).requireCurrent(nodes, "");
-      going = new ArrayList<>(voters);
-      going.addAll(halfRemoved(cluster, replicas));
-      going.removeAll(coming);
+      // The folder's voters include one that is still joining, and would vote once it had caught
+      // up, and one that an earlier run has removed but perhaps not revoked.
+      going =
+          Stream.concat(
+                  voters.stream(),
+                  cluster.names().stream().filter(name -> ClusterFolder.votes(folder.path(), name)))
+              .distinct()
+              .filter(name -> !coming.contains(name))
+              .toList();
       if (!yes && !acceptRisk) {
         throw new IllegalArgumentException(
             "this would leave %s as the voters, and remove %s for good. Add --yes to go on."
@@ -104,9 +144,7 @@ public final class FailoverCommand implements Callable<Integer> {
       running = nodes.statuses(going).keySet();
       awaitCaughtUp(nodes, coming);
     }
-    var members = new MemberCommand();
-    members.folder = folder;
-    members.admin = admin;
+    MemberCommand members = members();
     Unfinished.after(
         "the failover has begun",
         () -> {
@@ -164,21 +202,12 @@ public final class FailoverCommand implements Callable<Integer> {
     }
   }
 
-  /** The folder's voters that have left the log. An earlier run may not have revoked them. */
-  private List<String> halfRemoved(Inventory cluster, List<Replica> replicas) {
-    List<String> members =
-        replicas.stream().filter(MemberFiles::isMember).map(Replica::getName).toList();
-    return cluster.names().stream()
-        .filter(name -> ClusterFolder.votes(folder.path(), name) && !members.contains(name))
-        .toList();
-  }
-
   private List<Replica> replicasOf(Nodes nodes) {
     try {
       Duration patience = Comparators.min(ELECTION_PATIENCE, Duration.ofSeconds(seconds));
       // After a recovery, the stand-ins may need long to elect a leader.
       String leader = standIns.isEmpty() ? nodes.awaitLeader(patience) : nodes.awaitLeader();
-      return nodes.awaitStatus(leader).getReplicasList();
+      return MemberFiles.replicasOf(nodes.awaitStatus(leader));
     } catch (Await.Timeout e) {
       throw new IllegalStateException(
           "nobody leads. If the majority is lost for good, name empty machines to take the lost voters' places, as NODE=HOST",

@@ -1,6 +1,13 @@
 package io.tidemark.cli.operate;
 
+import com.google.common.collect.Sets;
 import io.grpc.StatusRuntimeException;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
+import io.tidemark.cli.user.RecoveryOrders;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
@@ -34,7 +41,7 @@ import java.util.TreeSet;
  * the generations that the best surviving log has for those voters, as no change of members can be
  * committed without them.
  */
-record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
+record StandIns(FolderOption folder, AdminOption admin, RecoveryOrders orders, Duration patience) {
   /** Nodes that have just started refuse a recovery until they have heard from each other. */
   private static final Duration MEETING = Duration.ofSeconds(60);
 
@@ -42,21 +49,147 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
   void recoverWith(String region, Map<String, String> hosts) throws IOException {
     List<Member> members = new ArrayList<>();
     hosts.forEach((name, host) -> members.add(Hosts.member(name, region, host)));
-    Set<String> named = prepareFolder(members);
+    var configs = new MemberFiles(folder.cluster(), folder.path());
+    Map<String, NodeStatus> answers;
+    List<Member> moving;
+    try (var nodes = admin.connect(folder.cluster())) {
+      // Whoever is silent here may be given up, so each is asked twice.
+      answers = new TreeMap<>(nodes.statuses(nodes.names()));
+      answers.putAll(nodes.statuses(nodes.names()));
+      moving = yetToMove(members, configs, answers.values());
+      if (!moving.isEmpty()) {
+        requireLost(moving, answers.keySet(), nodes);
+        requireMajority(hosts.keySet(), answers);
+      }
+    }
+    for (Member member : moving) {
+      configs.place(member);
+    }
+    Set<String> named = new TreeSet<>(answers.keySet());
+    Unfinished.after(
+        "the folder lists the stand-ins",
+        () -> {
+          writeFiles(moving, configs);
+          // One that is silent just now may have the best disk.
+          named.addAll(folder.cluster().namesIn(region));
+          printSteps(moving, answers.keySet(), named, hosts.keySet());
+          recover(members, named);
+        });
+  }
+
+  /** Those whose files an earlier run has not written, with the generations that they need. */
+  private List<Member> yetToMove(
+      List<Member> members, MemberFiles configs, Collection<NodeStatus> answers)
+      throws IOException {
     Inventory cluster = folder.cluster();
-    named.addAll(cluster.namesIn(region)); // One that is silent just now may have the best disk.
+    Map<String, Integer> voters = votersInBestLog(answers);
+    List<Member> moving = new ArrayList<>();
+    for (Member member : members) {
+      String name = member.name();
+      int filed = configs.generationOf(name);
+      int logged = voters.getOrDefault(name, filed);
+      if ((voters.containsKey(name) && !cluster.names().contains(name))
+          || !cluster.node(name).url().equals(member.url())
+          || !cluster.node(name).region().equals(member.region())
+          || logged != filed) {
+        moving.add(member.withGeneration(logged));
+      }
+    }
+    return moving;
+  }
+
+  /** This machine may be the only one that cannot reach them, so the running nodes are asked. */
+  private static void requireLost(List<Member> moving, Set<String> running, Nodes nodes) {
+    List<String> names = moving.stream().map(Member::name).toList();
+    refuseIf(running.isEmpty(), "no node answers, so there is no disk to go on from");
+    refuseIf(
+        nodes.leader(running).isPresent(), "the cluster has a majority, and needs no stand-in");
+    refuseIf(names.stream().anyMatch(running::contains), "one of " + names + " still answers");
+    refuseIf(
+        nodes.isHeardFrom(names, running),
+        "the running nodes still hear a leader, or one of %s, though this machine does not"
+            .formatted(names));
+  }
+
+  private static void requireMajority(Set<String> standIns, Map<String, NodeStatus> answers) {
+    Set<String> voters = votersInBestLog(answers.values()).keySet();
+    refuseIf(voters.isEmpty(), "no node that answers has a log to go on from");
+    refuseIf(
+        voters.stream().filter(v -> answers.containsKey(v) || standIns.contains(v)).count()
+            < Membership.majorityOf(voters.size()),
+        "the stand-ins and the running nodes must make a majority of the best log's voters, "
+            + voters);
+  }
+
+  /** With their generations. That log may have missed a change that the folder knows of. */
+  private static Map<String, Integer> votersInBestLog(Collection<NodeStatus> nodes) {
+    Map<String, Integer> voters = new TreeMap<>();
+    nodes.stream()
+        .filter(node -> node.getDurable().getSeqno() > 0)
+        .max(Comparator.comparing(node -> Wire.txId(node.getDurable())))
+        .stream()
+        .flatMap(best -> MemberFiles.replicasOf(best).stream())
+        .filter(replica -> !replica.getNonVoter())
+        .forEach(replica -> voters.put(replica.getName(), replica.getGeneration()));
+    return voters;
+  }
+
+  private void writeFiles(List<Member> moving, MemberFiles configs) throws IOException {
+    ClusterFolder files = ClusterFolder.open(folder.path());
+    var register = new Register(folder.cluster(), files);
+    for (Member member : moving) {
+      Path cert = files.tls(member.name()).cert();
+      if (Files.exists(cert)) {
+        register.note(cert, State.REPLACED);
+      }
+      files.certify(member.machine(), member.url().getHost());
+    }
+    if (!moving.isEmpty()) {
+      configs.write();
+    }
+  }
+
+  private void printSteps(
+      List<Member> moving, Set<String> running, Set<String> named, Set<String> standIns)
+      throws IOException {
+    if (moving.isEmpty() && running.containsAll(named)) {
+      return;
+    }
+    ClusterFolder files = ClusterFolder.open(folder.path());
+    System.out.println(
+        "Make sure that the lost machines stay off. Then, while this command waits:");
+    for (String name : running) {
+      System.out.printf(
+          "  install %s on its machine; it needs no restart%n", files.configFile(name));
+    }
+    for (String name : Sets.difference(named, running)) {
+      if (standIns.contains(name)) {
+        System.out.printf(
+            "  copy %s/ to %s, and run 'tidemark start node.toml' there%n",
+            folder.path().resolve(name), folder.cluster().node(name).url().getHost());
+      } else {
+        System.out.printf(
+            "  install %s on its machine, and start %s, which may have the best disk. If that"
+                + " machine is lost too, repeat this command with %2$s=HOST%n",
+            files.configFile(name), name);
+      }
+    }
+  }
+
+  private void recover(List<Member> members, Set<String> named) throws IOException {
+    Inventory cluster = folder.cluster();
     var register = new Register(cluster, ClusterFolder.open(folder.path()));
     List<Entry> ofLostMachines = new ArrayList<>();
-    for (String name : hosts.keySet()) {
-      ofLostMachines.addAll(register.unrevokedOf(new Principal(name, Role.NODE)));
+    for (Member member : members) {
+      ofLostMachines.addAll(register.unrevokedOf(new Principal(member.name(), Role.NODE)));
     }
     ofLostMachines.removeIf(entry -> entry.state() == State.CURRENT);
     try (var nodes = admin.connect(cluster)) {
       Await.until(
           named + " to run with their new files", patience, () -> allKnow(nodes, named, members));
       // A machine that was only emptied may hold a certificate that was rotated in the folder.
-      hosts.keySet().stream()
-          .flatMap(name -> nodes.presented(name).stream())
+      members.stream()
+          .flatMap(member -> nodes.presented(member.name()).stream())
           .forEach(used -> ofLostMachines.removeIf(entry -> entry.identity().equals(used)));
       if (nodes.leader(named).isEmpty()) {
         var request =
@@ -65,9 +198,13 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
                 .addAllNodes(named)
                 .addAllRevoked(ClusterFolder.revokedIn(folder.path()));
         ofLostMachines.forEach(entry -> request.addRevoked(entry.identity().serial()));
-        named.forEach(node -> vouchFor(node, request.build(), nodes));
+        var _ =
+            orders.giveTo(
+                List.copyOf(named),
+                (node, lost, keep) -> vouchFor(node, agreeing(request, lost, keep), nodes));
       }
       Await.until("a leader", patience, () -> nodes.leader(named).isPresent());
+      register.catchUp(nodes);
       MemberFiles.revoke(ofLostMachines, register, nodes);
       var files = new MemberFiles(cluster, folder.path());
       for (Member member : members) {
@@ -75,76 +212,6 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
         nodes.announce(AddressBook.Listing.of(member.withGeneration(generation)));
       }
     }
-  }
-
-  /** Writes the stand-ins' files, unless an earlier run has, and returns the nodes that answer. */
-  private Set<String> prepareFolder(List<Member> members) throws IOException {
-    Inventory cluster = folder.cluster();
-    ClusterFolder files = ClusterFolder.open(folder.path());
-    var configs = new MemberFiles(cluster, folder.path());
-    List<Member> moving = new ArrayList<>();
-    Set<String> running = new TreeSet<>();
-    try (var nodes = admin.connect(cluster)) {
-      // Whoever is silent here may be given up, so each is asked twice.
-      Map<String, NodeStatus> answers = new TreeMap<>(nodes.statuses(cluster.names()));
-      answers.putAll(nodes.statuses(cluster.names()));
-      running.addAll(answers.keySet());
-      for (Member member : members) {
-        int filed = configs.generationOf(member.name());
-        int logged = generationInBestLog(member.name(), answers.values()).orElse(filed);
-        if (logged != filed || !cluster.node(member.name()).url().equals(member.url())) {
-          moving.add(member.withGeneration(logged));
-        }
-      }
-      if (moving.isEmpty()) {
-        return running;
-      }
-      List<String> names = members.stream().map(Member::name).toList();
-      List<String> voters = cluster.names().stream().filter(files::votes).toList();
-      long present = voters.stream().filter(v -> running.contains(v) || names.contains(v)).count();
-      refuseIf(running.isEmpty(), "no node answers, so there is no disk to go on from");
-      refuseIf(
-          nodes.leader(running).isPresent(), "the cluster has a majority, and needs no stand-in");
-      refuseIf(
-          moving.stream().map(Member::name).anyMatch(running::contains),
-          "one of " + names + " still answers");
-      refuseIf(
-          present < Membership.majorityOf(voters.size()),
-          "the stand-ins and the running nodes must make a majority of " + voters);
-    }
-    for (Member member : moving) {
-      configs.place(member);
-    }
-    for (Member member : moving) {
-      String name = member.name();
-      new Register(cluster, files).note(files.tls(name).cert(), State.REPLACED);
-      files.certify(member.machine(), member.url().getHost());
-    }
-    configs.write();
-    System.out.println(
-        "Make sure that the lost machines stay off. Then, while this command waits:");
-    running.forEach(
-        name ->
-            System.out.printf(
-                "  install %s on its machine; it needs no restart%n", files.configFile(name)));
-    moving.forEach(
-        member ->
-            System.out.printf(
-                "  copy %s/ to %s, and run 'tidemark start node.toml' there%n",
-                folder.path().resolve(member.name()), member.url().getHost()));
-    return running;
-  }
-
-  /** That log may have missed a {@code replace}, which the folder knows of. */
-  private static Optional<Integer> generationInBestLog(String name, Collection<NodeStatus> nodes) {
-    return nodes.stream()
-        .filter(node -> node.getDurable().getSeqno() > 0)
-        .max(Comparator.comparing(node -> Wire.txId(node.getDurable())))
-        .stream()
-        .flatMap(best -> best.getReplicasList().stream())
-        .filter(replica -> replica.getName().equals(name) && !replica.getNonVoter())
-        .map(Replica::getGeneration)
-        .findAny();
   }
 
   private static boolean allKnow(Nodes nodes, Set<String> names, List<Member> members) {
@@ -156,23 +223,33 @@ record StandIns(FolderOption folder, AdminOption admin, Duration patience) {
             .allMatch(known -> known.containsAll(urls));
   }
 
-  private static void vouchFor(String node, RecoverRequest request, Nodes nodes) {
+  private static RecoverRequest agreeing(RecoverRequest.Builder to, List<TxId> lost, TxId keep) {
+    return to.clone()
+        .addAllGiveUp(lost.stream().map(Wire::version).toList())
+        .setKeep(Wire.version(keep))
+        .build();
+  }
+
+  private static String vouchFor(String node, RecoverRequest request, Nodes nodes) {
     long deadline = System.nanoTime() + MEETING.toNanos();
-    Await.until(
-        node + " to recover",
-        MEETING.multipliedBy(2),
-        () -> {
-          try {
-            System.out.println(
-                node + ": " + nodes.stub(node, MEETING).recover(request).getMessage());
-            return true;
-          } catch (StatusRuntimeException refusal) {
-            if (System.nanoTime() - deadline > 0) {
-              throw refusal;
-            }
-            return false;
-          }
-        });
+    String account =
+        Await.value(
+            node + " to recover",
+            MEETING.multipliedBy(3),
+            () -> {
+              try {
+                return Optional.of(nodes.stub(node, MEETING).recover(request).getMessage());
+              } catch (StatusRuntimeException e) {
+                String why = String.valueOf(e.getStatus().getDescription());
+                boolean needsConsent = why.contains("To accept that");
+                if (needsConsent || System.nanoTime() - deadline > 0) {
+                  throw new TidemarkException(ErrorCode.UNAVAILABLE, why).withCause(e);
+                }
+                return Optional.empty();
+              }
+            });
+    System.out.println(node + ": " + account);
+    return account;
   }
 
   private static void refuseIf(boolean isWrong, String why) {

@@ -1,13 +1,13 @@
 package io.tidemark.cli.user;
 
 import io.tidemark.admin.ClusterFolder;
-import io.tidemark.api.TxId;
 import io.tidemark.client.Admin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -29,12 +29,7 @@ public final class RecoverCommand extends ClientCommand {
   @Option(names = "--accept-risk", description = "Without this, nothing is done.")
   boolean acceptRisk;
 
-  @Option(
-      names = "--give-up",
-      split = ",",
-      paramLabel = "TXID",
-      description = "Lose the proved commits through these IDs, which status lists as missing.")
-  List<String> giveUp = new ArrayList<>();
+  @Mixin RecoveryOrders orders = new RecoveryOrders();
 
   private record Vouched(String node, String message) {}
 
@@ -43,20 +38,31 @@ public final class RecoverCommand extends ClientCommand {
     if (!acceptRisk) {
       throw new IllegalArgumentException(RISK + " Add --accept-risk to go on.");
     }
-    List<TxId> lost = giveUp.stream().map(TxId::parse).toList();
+    orders.requireValid();
     Admin admin = client().admin();
     // Every node must answer before any is vouched for, so that a mistyped name changes nothing.
     List<String> asked = withAddresses();
     asked.forEach(admin::status);
     Set<String> revoked = revokedFromTheFolder();
-    boolean didNothing = true;
-    for (String node : asked) {
-      String message = admin.recover(node, nodes, revoked, lost);
-      print(new Vouched(node, message), () -> node + ": " + message);
-      didNothing &= message.endsWith("nothing was done");
+    boolean hasBegun;
+    try {
+      hasBegun =
+          orders.giveTo(
+              asked,
+              (node, lost, keep) -> {
+                String message = admin.recover(node, nodes, revoked, lost, keep);
+                print(new Vouched(node, message), () -> node + ": " + message);
+                return message;
+              });
+    } catch (RecoveryOrders.HalfDone e) {
+      String message = e.getMessage() + ". Repeat the command";
+      if (!printedAsJson(message, false)) {
+        remark("tidemark: " + message);
+      }
+      return Exit.INCOMPLETE;
     }
-    // On a cluster that serves that is a success, so that the command can be repeated.
-    if (didNothing && asked.stream().noneMatch(node -> admin.status(node).getHasLease())) {
+    // On a cluster that serves, doing nothing is a success, so that the command can be repeated.
+    if (!hasBegun && asked.stream().noneMatch(node -> admin.status(node).getHasLease())) {
       throw new IllegalStateException(
           "nothing was done, and none of these nodes serves; 'tidemark status' says why");
     }

@@ -1,5 +1,6 @@
 package io.tidemark.cli.operate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -32,7 +33,12 @@ import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.WriteReply;
 import io.tidemark.wire.v1.WriteRequest;
+import io.tidemark.wire.v1.Replica;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -56,6 +62,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What the commands that change a cluster tell the operator, given a leader that stumbles. */
 class MemberCommandTest {
   private static final String REPLACE = "replace --force a-2 c.invalid";
+  private static final String STAND_IN = "failover a --accept-risk --timeout 0 a-2=f.invalid";
 
   private final Queue<StatusRuntimeException> changeFailures = new ConcurrentLinkedQueue<>();
   private final Queue<StatusRuntimeException> revokeFailures = new ConcurrentLinkedQueue<>();
@@ -63,6 +70,14 @@ class MemberCommandTest {
   private final NavigableSet<String> revoked = new ConcurrentSkipListSet<>();
   private final List<String> done = new CopyOnWriteArrayList<>();
   private final StringWriter errors = new StringWriter();
+  private volatile NodeStatus status =
+      NodeStatus.newBuilder()
+          .setNode("a-1")
+          .setLeader("a-1")
+          .setConfirmed(true)
+          .setRole("leader")
+          .setWritable(true)
+          .build();
   private ClusterFolder folder;
   private Server server;
 
@@ -73,22 +88,23 @@ class MemberCommandTest {
                 .execute("init", "--dir", path.toString(), "--no-archive", "a=a.invalid,d.invalid"))
         .isZero();
     folder = ClusterFolder.open(path);
-    Credential own =
-        folder
-            .authority()
-            .issue(new Principal("a-1", Role.NODE), List.of("127.0.0.1"), Duration.ofDays(1));
+    server = serve(issueTo("a-1"), () -> status);
+    pointAtTheServer();
+  }
+
+  private Credential issueTo(String node) throws IOException {
+    return folder
+        .authority()
+        .issue(new Principal(node, Role.NODE), List.of("127.0.0.1"), Duration.ofDays(1));
+  }
+
+  private Server serve(Credential own, Supplier<NodeStatus> ownStatus) throws IOException {
     var tls = GrpcSslContexts.configure(SslContextBuilder.forServer(own.key(), own.certificate()));
-    server =
-        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
-            .sslContext(tls.build())
-            .addService(new Leader())
-            .build()
-            .start();
-    String inventory = Files.readString(folder.clusterFile());
-    for (Inventory.Node node : Inventory.read(path).nodes()) {
-      inventory = inventory.replace(node.url().toString(), "https://127.0.0.1:" + server.getPort());
-    }
-    Files.writeString(folder.clusterFile(), inventory);
+    return NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+        .sslContext(tls.build())
+        .addService(new Leader(ownStatus))
+        .build()
+        .start();
   }
 
   @AfterEach
@@ -195,6 +211,85 @@ class MemberCommandTest {
   }
 
   @Test
+  void aNameThatAnotherCopyOfTheFolderHasGivenAwayIsNotAddedElsewhere() {
+    status = status.toBuilder().addReplicas(voter("b-1").setUrl("https://b.invalid:7400")).build();
+
+    assertThat(run("member add b-1 b=other.invalid")).isEqualTo(2);
+    assertThat(errors.toString()).contains("at another address, https://b.invalid:7400");
+    assertThat(done).isEmpty();
+    assertThat(run("member add b-1 b=b.invalid:7400")).isZero();
+  }
+
+  @Test
+  void aRemovalRevokesTheCertificateInUseThoughAnotherCopyOfTheFolderIssuedIt() throws IOException {
+    Credential inUse = issueTo("b-1");
+    Server member = serve(inUse, () -> NodeStatus.newBuilder().setNode("b-1").build());
+    String url = "https://127.0.0.1:" + member.getPort();
+    status = status.toBuilder().addReplicas(voter("b-1").setUrl(url)).build();
+
+    try {
+      assertThat(run("member remove b-1")).isZero();
+    } finally {
+      member.shutdownNow();
+    }
+    assertThat(done).containsExactly("REMOVE b-1", "revoke " + inUse.identity().serial());
+  }
+
+  @Test
+  void theRegisterGoesByWhatTheClusterHasRevoked() throws IOException {
+    assertThat(run("cert revoke --force --serial " + folder.serial("a-2"))).isZero();
+    revoked.add(folder.serial("a-1"));
+
+    assertThat(printedBy("cert list")).containsPattern("a-1 .*revoked").containsPattern("a-2 .*kept");
+  }
+
+  @Test
+  void aFailoverRemovesAVoterThatIsStillJoining() throws IOException {
+    assertThat(run("member add b-1 b=b.invalid")).isZero();
+    pointAtTheServer();
+    assertThat(run(REPLACE)).isZero();
+    pointAtTheServer();
+    Replica.Builder joining = voter("a-2").setNonVoter(true).setGeneration(1);
+    status = status.toBuilder().addReplicas(voter("a-1")).addReplicas(joining).build();
+
+    assertThat(run("failover b")).isEqualTo(2);
+    assertThat(errors.toString()).contains("remove [a-1, a-2] for good");
+  }
+
+  @Test
+  void noStandInIsPreparedWhileARunningNodeFollowsALeaderThatOnlyTheCommandCannotReach()
+      throws IOException {
+    status = standby(voter("a-2")).setHasLease(true).build();
+    String before = Files.readString(folder.clusterFile());
+
+    assertThat(run(STAND_IN)).isEqualTo(1);
+    assertThat(errors.toString()).contains("still hear a leader");
+    assertThat(folder.clusterFile()).hasContent(before);
+  }
+
+  @Test
+  void theStandInsMustMakeAMajorityOfTheBestLogAndMayTakeANameThatOnlyItHas() throws IOException {
+    status = standby(voter("a-2"), voter("a-3")).build();
+
+    assertThat(run(STAND_IN)).isEqualTo(1);
+    assertThat(errors.toString()).contains("the best log's voters, [a-2, a-3]; nothing was done");
+
+    assertThat(printedBy(STAND_IN + " a-3=g.invalid"))
+        .containsPattern("copy .*a-3/ to");
+    assertThat(Inventory.read(folder.root()).names()).contains("a-3");
+  }
+
+  @Test
+  void aFailoverNamesTheStandbyThatItWaitsForAndSaysThatItHasChangedTheFolder() throws IOException {
+    assertThat(run("member add a-3 a=e.invalid")).isZero();
+    pointAtTheServer();
+    status = standby(voter("a-2")).build();
+
+    assertThat(printedBy(STAND_IN)).contains("start a-3", "a-3=HOST");
+    assertThat(errors.toString()).contains("the folder lists the stand-ins, but the rest failed");
+  }
+
+  @Test
   void aLeaderThatDoesNotKnowTheOrderHasRefusedIt() {
     changeFailures.add(Status.UNIMPLEMENTED.asRuntimeException());
 
@@ -240,6 +335,38 @@ class MemberCommandTest {
             .formatted(folder.serial("a-1"), folder.serial("a-2")));
   }
 
+  private static Replica.Builder voter(String name) {
+    return Replica.newBuilder().setName(name);
+  }
+
+  /** The status of a-1 as a non-voter, whose log has these voters. */
+  private NodeStatus.Builder standby(Replica.Builder... voters) {
+    NodeStatus.Builder standby = status.toBuilder().setRole("follower").setLeader("");
+    standby.getDurableBuilder().setTerm(1).setSeqno(9);
+    Stream.of(voters).forEach(standby::addReplicas);
+    return standby;
+  }
+
+  private void pointAtTheServer() throws IOException {
+    String inventory = Files.readString(folder.clusterFile());
+    for (Inventory.Node node : Inventory.read(folder.root()).nodes()) {
+      inventory = inventory.replace(node.url().toString(), "https://127.0.0.1:" + server.getPort());
+    }
+    Files.writeString(folder.clusterFile(), inventory);
+  }
+
+  private String printedBy(String command) {
+    PrintStream usual = System.out;
+    var printed = new ByteArrayOutputStream();
+    System.setOut(new PrintStream(printed, true, UTF_8));
+    try {
+      var _ = run(command);
+    } finally {
+      System.setOut(usual);
+    }
+    return printed.toString(UTF_8);
+  }
+
   private int run(String command) {
     String[] words = (command + " --dir=.").split(" ", -1);
     words[words.length - 1] = "--dir=" + folder.root();
@@ -254,10 +381,15 @@ class MemberCommandTest {
   }
 
   private final class Leader extends TidemarkGrpc.TidemarkImplBase {
+    private final Supplier<NodeStatus> ownStatus;
+
+    Leader(Supplier<NodeStatus> ownStatus) {
+      this.ownStatus = ownStatus;
+    }
+
     @Override
     public void getStatus(StatusRequest request, StreamObserver<NodeStatus> replies) {
-      var status = NodeStatus.newBuilder().setNode("a-1").setLeader("a-1").setConfirmed(true);
-      replies.onNext(status.setRole("leader").setWritable(true).build());
+      replies.onNext(ownStatus.get());
       replies.onCompleted();
     }
 

@@ -71,7 +71,7 @@ public record MissingCommits(Roll roll, List<Floor> floors, @Nullable TxId dropp
             .orElse(TxId.ZERO);
     long last = best.last().seqno();
     long kept = RecoveryPlan.firstRefuted(best.last(), floors).orElse(last + 1) - 1;
-    return new RecoveryPlan.Tail(proved, kept < proved.seqno() ? last : kept, last);
+    return new RecoveryPlan.Tail(proved, kept < proved.seqno() ? last : kept, best.last());
   }
 
   /** The last of these floors in each term. */

@@ -6,6 +6,7 @@ import io.tidemark.consensus.history.Missing;
 import io.tidemark.log.Floor;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -28,9 +29,28 @@ public record RecoveryPlan(
    *
    * @param proved a head proves it Committed through here
    * @param keptSeqno what follows is kept through here, though it may have been reported Invalid
-   * @param lastSeqno the rest, through here, is dropped, because a head shows that it was undone
+   * @param last the rest, through here, is dropped, because a head shows that it was undone
    */
-  public record Tail(TxId proved, long keptSeqno, long lastSeqno) {}
+  public record Tail(TxId proved, long keptSeqno, TxId last) {
+    public boolean isInDoubt() {
+      return keptSeqno > proved.seqno();
+    }
+
+    /** Which entries are in doubt, in words. */
+    public String describeDoubt() {
+      return "No head proves what follows %s: sequence numbers %d to %d are in doubt"
+          .formatted(proved, proved.seqno() + 1, keptSeqno);
+    }
+
+    /** Why the recovery must not go on, if the operator has agreed to keep only so much. */
+    public Optional<String> refusal(TxId keep) {
+      return isInDoubt() && keep.compareTo(last) < 0
+          ? Optional.of(
+              "%s. Each may have been reported Committed or Invalid, and going on commits them all. To accept that, add --keep %s"
+                  .formatted(describeDoubt(), last))
+          : Optional.empty();
+    }
+  }
 
   /**
    * Where a later term is proved to have begun, in the place of a log that ends at {@code last}.

@@ -117,6 +117,8 @@ class LossyRecoverTest {
         .isEqualTo(TxStatus.COMMITTED);
     RecoveryPlan.Tail tail = plans.getFirst().tail();
     assertThat(id.seqno()).isBetween(tail.proved().seqno() + 1, tail.keptSeqno());
+    assertThat(tail.refusal(tail.proved()).orElseThrow()).endsWith("--keep " + tail.last());
+    assertThat(tail.refusal(tail.last())).isEmpty();
   }
 
   /**
@@ -256,7 +258,7 @@ class LossyRecoverTest {
     assertThat(plans.getFirst().tail())
         .as("it is listed as in doubt")
         .isEqualTo(
-            new RecoveryPlan.Tail(new TxId(id.term(), id.seqno() - 1), id.seqno(), id.seqno()));
+            new RecoveryPlan.Tail(new TxId(id.term(), id.seqno() - 1), id.seqno(), id));
   }
 
   /** So no rule can keep every Committed write and also drop every Invalid one. */

@@ -158,6 +158,7 @@ final class HttpRoutes {
                           .flatMap(Splitter.on(',')::splitToStream)
                           .map(id -> Wire.version(TxId.parse(id)))
                           .toList())
+                  .setKeep(Wire.version(target.text("keep").map(TxId::parse).orElse(TxId.ZERO)))
                   .setAcceptRisk(target.choice("accept_risk", Map.of("true", true), false)));
       case "POST /v1/revoke" ->
           request.setRevoke(

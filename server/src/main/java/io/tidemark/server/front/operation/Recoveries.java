@@ -94,16 +94,28 @@ final class Recoveries {
               return planned.join();
             });
     if (origin.isForwarded()) {
-      return checked.thenApply(_ -> AdminReply.newBuilder().setSurvivor(describeSelf()).build());
+      return checked
+          .thenCompose(plan -> checkArchive(plan, caller))
+          .thenApply(_ -> AdminReply.newBuilder().setSurvivor(describeSelf()).build());
     }
+    TxId keep = Wire.txId(asked.getKeep());
     return checked
         .thenCompose(
             plan ->
                 plan.isEmpty()
                     ? CompletableFuture.completedFuture(NOT_WAITING)
                     : gather(plan.get(), revoked, caller)
-                        .thenCompose(known -> goOn(plan.get(), origin, named, lost, known)))
+                        .thenCompose(known -> goOn(plan.get(), origin, named, lost, keep, known)))
         .thenApply(message -> report(caller, message));
+  }
+
+  /** A node that would refuse its own order for want of the archive says so before any goes on. */
+  private CompletableFuture<?> checkArchive(Optional<RecoveryPlan> plan, Caller caller) {
+    return plan.isPresent() && awaitsArchive() ? gather(plan.get(), Set.of(), caller) : Tasks.now();
+  }
+
+  private boolean awaitsArchive() {
+    return sources.archive().evidence().state() == ArchiveEvidence.State.NOT_REACHED;
   }
 
   /** Adds the archive's revocations to those of the request, if any can have been lost. */
@@ -123,7 +135,7 @@ final class Recoveries {
               }
               // The roll call would wait for such an archive anyway. Any other must not block it.
               String why = ClientErrors.explain(thrown).getMessage();
-              if (sources.archive().evidence().state() == ArchiveEvidence.State.NOT_REACHED) {
+              if (awaitsArchive()) {
                 throw TidemarkException.unavailable(
                     "the archive's revocations cannot be read (%s); mend it, or run 'tidemark archive waive'"
                         .formatted(why));
@@ -153,6 +165,7 @@ final class Recoveries {
       ReplyChannel origin,
       Set<String> named,
       List<TxId> lost,
+      TxId keep,
       Gathered known) {
     List<String> peers = planned.peers();
     var request =
@@ -169,17 +182,32 @@ final class Recoveries {
               var survivors =
                   new Survivors(answers, Duration.ofNanos(System.nanoTime() - startNanos));
               Instant date = survivors.date();
+              Optional<String> refusal = planned.tail().refusal(keep);
+              if (refusal.isPresent()) {
+                throw TidemarkException.badRequest(refusal.get());
+              }
               Set<String> keys = survivors.keysInForce(planned, known.keys(), UUID.randomUUID());
               String remarks = known.remark() + (planned.mayLoseCommits() ? CONFIRM_NEXT : "");
               var order = request.toBuilder().setChecked(true).addAllRevoked(keys).build();
               return takeUp(origin.caller(), keys)
-                  .thenCompose(_ -> askAll(peers, origin, order))
-                  .thenCompose(_ -> sources.replica().recover(named, lost, date))
+                  .thenCompose(
+                      _ ->
+                          askAll(peers, origin, order)
+                              .thenCompose(_ -> sources.replica().recover(named, lost, date))
+                              .exceptionally(Recoveries::failHalfWay))
                   .thenApply(
                       done ->
                           done.map(plan -> describe(plan, survivors.using(known.keys())) + remarks)
                               .orElse(NOT_WAITING));
             });
+  }
+
+  /** A plain refusal would say that nothing has changed. */
+  private static Optional<RecoveryPlan> failHalfWay(Throwable thrown) {
+    throw new TidemarkException(
+        ErrorCode.UNKNOWN,
+        "the recovery's revocations are in force, which may shut clients out until they are confirmed, but this node has not gone on (%s); repeat the request"
+            .formatted(ClientErrors.explain(thrown).getMessage()));
   }
 
   private CompletableFuture<?> takeUp(Caller caller, Set<String> keys) {
@@ -293,16 +321,15 @@ final class Recoveries {
 
   private static String describe(RecoveryPlan.Tail tail) {
     var text = new StringBuilder();
-    if (tail.keptSeqno() > tail.proved().seqno()) {
+    if (tail.isInDoubt()) {
       text.append(
-          (". No head proves what follows %s: sequence numbers %d to %d are in doubt. They are kept,"
-                  + " though they may have been reported Invalid")
-              .formatted(tail.proved(), tail.proved().seqno() + 1, tail.keptSeqno()));
+          ". %s. They are kept, though they may have been reported Invalid"
+              .formatted(tail.describeDoubt()));
     }
-    if (tail.lastSeqno() > tail.keptSeqno()) {
+    if (tail.last().seqno() > tail.keptSeqno()) {
       text.append(
           ". A head shows that sequence numbers %d to %d were undone, so they are dropped"
-              .formatted(tail.keptSeqno() + 1, tail.lastSeqno()));
+              .formatted(tail.keptSeqno() + 1, tail.last().seqno()));
     }
     return text.toString();
   }

@@ -180,18 +180,14 @@ class SetBackClusterIT {
           .isInstanceOfSatisfying(
               TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST));
       String lost = String.join(",", status.at("/stop/missing").findValuesAsText("txid"));
-      shell.ok(
-          "tidemark recover --dir c --accept-risk --give-up " + lost + " " + String.join(" ", all));
+      String recover = "tidemark recover --dir c --accept-risk --give-up %s %s";
+      shell.runKeeping(recover.formatted(lost, String.join(" ", all))).succeeded();
       awaitLastingLeader();
       cluster.nodes().confirmRevocations();
       assertThat(client.get("notes", KEY, View.LINEARIZABLE).value()).isEmpty();
-      assertThat(breaks.getFirst().lost().orElseThrow()).isGreaterThanOrEqualTo(paid);
-      // A node that ends its roll call after the others' election begins one more epoch.
       assertThat(breaks)
-          .hasSizeLessThanOrEqualTo(all.size())
-          .map(HistoryBreak::to)
-          .doesNotHaveDuplicates();
-      assertThat(breaks).filteredOn(news -> news.lost().isPresent()).hasSize(1);
+          .singleElement()
+          .matches(news -> news.lost().orElseThrow().compareTo(paid) >= 0);
     }
     EveryCall.assertThatNoneHidesTheLoss(cluster.file(), all.getFirst(), header(heads, UNSIGNED));
     HttpResponse<String> refused = get(READ, SIGNED, header(heads, SIGNED));

@@ -59,6 +59,9 @@ class FailoverIT {
 
     assertThat(shell.ok("tidemark leader-region --dir c b")).contains("b-1 leads");
     shell.ok("tidemark drain --dir c b-1");
+    shell.ok("tidemark member add --dir c b-1 b=127.0.0.1:" + (port + 3));
+    assertThat(shell.ok("tidemark get --dir c sys.nodes placement --view linearizable"))
+        .contains("\"b-1\"");
     shell.eventually("tidemark status --dir c", "b-1 is drained");
     assertThat(readiness(port + 5)).isEqualTo(503);
     shell.ok("tidemark drain --dir c --undo b-1");
@@ -106,11 +109,7 @@ class FailoverIT {
     assertRefused(failover + " --accept-risk", "has a majority");
     lose("a-1");
 
-    try (Shell.Job command = shell.start(failover + " --accept-risk")) {
-      command.awaitOutput("tidemark start");
-      start("a-1");
-      command.awaitOutput("The voters are a-1, b-1");
-    }
+    assertThat(failOver(failover, "a-1")).contains("The voters are a-1, b-1");
 
     shell.ok("tidemark cert confirm-revocations --dir c");
     assertThat(shell.ok("tidemark get --dir c notes k --view linearizable")).contains("first");
@@ -133,19 +132,28 @@ class FailoverIT {
     start("b-1");
     shell.eventually("tidemark status --dir c --node b-1 --json", "\"node\":\"b-1\"");
 
-    try (Shell.Job command =
-        shell.start(
-            "tidemark failover --dir c b a-1=127.0.0.1:%d a-2=127.0.0.1:%d --accept-risk"
-                .formatted(port + 12, port + 15))) {
-      command.awaitOutput("tidemark start");
-      start("a-1");
-      start("a-2");
-      command.awaitOutput("The voters are");
-    }
+    String failover = "tidemark failover --dir c b a-1=127.0.0.1:%d a-2=127.0.0.1:%d";
+    assertThat(failOver(failover.formatted(port + 12, port + 15), "a-1", "a-2"))
+        .contains("The voters are");
 
     shell.ok("tidemark cert confirm-revocations --dir c");
     assertThat(shell.ok("tidemark get --dir c notes k --view linearizable")).contains("second");
     shell.eventually("tidemark compare --dir c", "3 of 3");
+  }
+
+  /** Starts the stand-ins when the command says so, and keeps whatever is in doubt. */
+  private String failOver(String failover, String... standIns) throws Exception {
+    String forced = failover + " --accept-risk";
+    try (Shell.Job command = shell.start(forced)) {
+      command.awaitOutput("tidemark start");
+      for (String standIn : standIns) {
+        start(standIn);
+      }
+      assertThat(command.process().waitFor(Duration.ofMinutes(5))).as(command::output).isTrue();
+      return shell
+          .keeping(forced, new Shell.Result(command.process().exitValue(), command.output()))
+          .succeeded();
+    }
   }
 
   /** A node serves what a majority has committed, which its own disk may still lack. */

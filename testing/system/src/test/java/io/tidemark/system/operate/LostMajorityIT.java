@@ -41,7 +41,7 @@ class LostMajorityIT {
       shell.ok("tidemark cert revoke --dir c --name leaver");
       losePowerAndWest(cluster, shell);
       awaitLimit(cluster, limit -> limit.endsWith("roll call from west-1"));
-      shell.ok("tidemark recover --dir c --accept-risk east-1 central-1");
+      shell.runKeeping("tidemark recover --dir c --accept-risk east-1 central-1").succeeded();
       shell.eventually(READ, "first");
 
       shell.ok("tidemark put --dir c notes k second");

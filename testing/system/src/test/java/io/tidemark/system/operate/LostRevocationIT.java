@@ -17,6 +17,7 @@ import io.tidemark.server.archive.ObjectStore;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.RecoverRequest;
+import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import java.io.IOException;

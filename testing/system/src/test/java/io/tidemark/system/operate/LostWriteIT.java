@@ -56,7 +56,7 @@ class LostWriteIT {
       }
 
       String recover = "tidemark recover --dir c --accept-risk " + String.join(" ", others);
-      new Shell(folder).eventually(recover, "success", result -> result.exitCode() == 0);
+      new Shell(folder).recoverEventually(recover);
       cluster.nodes().awaitLeader(others);
       cluster.network().heal();
 

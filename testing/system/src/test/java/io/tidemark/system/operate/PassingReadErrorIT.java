@@ -51,10 +51,7 @@ class PassingReadErrorIT {
         diskOf(cluster, node).mend();
         Await.until("a whole log", Notes.PATIENCE, () -> logFiles(notes, node, "cut-").isEmpty());
       }
-      shell.eventually(
-          "sh -c 'tidemark recover --dir c --accept-risk %s && echo recovered'"
-              .formatted(String.join(" ", names)),
-          "recovered");
+      shell.recoverEventually("tidemark recover --dir c --accept-risk " + String.join(" ", names));
 
       for (int i = 0; i < WRITES; i++) {
         assertThat(notes.client().get("notes", Bytes.ofLong(i), View.LINEARIZABLE).value())

@@ -135,6 +135,27 @@ public record Shell(Path folder) {
     return result.succeeded();
   }
 
+  /** Runs a recovery, and again with {@code --keep} if it lists entries as in doubt. */
+  public Result runKeeping(String recovery) throws IOException {
+    return keeping(recovery, run(recovery));
+  }
+
+  /** The same, for nodes that may refuse until they have heard from each other. */
+  public void recoverEventually(String recovery) throws IOException {
+    Result result =
+        eventually(
+            recovery,
+            "success, or entries in doubt",
+            each -> each.exitCode() == 0 || each.output().contains("add --keep"));
+    keeping(recovery, result).succeeded();
+  }
+
+  /** The same, after a first run that ended with this result. */
+  public Result keeping(String recovery, Result result) throws IOException {
+    Matcher advice = Pattern.compile("add( --keep [0-9]+\\.[0-9]+)").matcher(result.output());
+    return result.exitCode() != 0 && advice.find() ? run(recovery + advice.group(1)) : result;
+  }
+
   /** Copies a cluster's folder without the nodes' data, whose files come and go while they run. */
   public void copyWithoutData(String from, String to) throws IOException {
     ok(
