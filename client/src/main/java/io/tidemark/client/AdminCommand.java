@@ -37,7 +37,8 @@ final class AdminCommand extends Query<String> {
     return isUnanswered || openAttempts > 0
         ? new TidemarkException(
             ErrorCode.UNKNOWN,
-            "an attempt got no answer, and may still take effect (%s)".formatted(error.getMessage()))
+            "an attempt got no answer, and may still take effect (%s)"
+                .formatted(error.getMessage()))
         : error;
   }
 }

@@ -93,7 +93,9 @@ public final class FailoverCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** The log that was left may have missed a removal, and would make the folder seem out of date. */
+  /**
+   * The log that was left may have missed a removal, and would make the folder seem out of date.
+   */
   private void repeatLostRemovals() throws IOException {
     Inventory cluster = folder.cluster();
     List<Replica> replicas;

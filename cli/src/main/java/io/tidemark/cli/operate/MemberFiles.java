@@ -1,6 +1,5 @@
 package io.tidemark.cli.operate;
 
-import java.util.stream.Stream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.FolderKeyrings;
@@ -26,13 +25,14 @@ import io.tidemark.wire.v1.RevokeRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

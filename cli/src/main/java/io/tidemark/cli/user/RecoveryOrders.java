@@ -24,7 +24,8 @@ public final class RecoveryOrders {
   @Option(
       names = "--keep",
       paramLabel = "TXID",
-      description = "Commit the entries in doubt of the log that ends here, as a refusal lists them.")
+      description =
+          "Commit the entries in doubt of the log that ends here, as a refusal lists them.")
   String keep = TxId.ZERO.toString();
 
   /** Orders one node, which first has all the others check. Returns its account. */

@@ -27,18 +27,16 @@ import io.tidemark.wire.v1.AdminReply;
 import io.tidemark.wire.v1.ChangeMemberRequest;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Page;
+import io.tidemark.wire.v1.Replica;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.ScanRequest;
 import io.tidemark.wire.v1.StatusRequest;
 import io.tidemark.wire.v1.TidemarkGrpc;
 import io.tidemark.wire.v1.WriteReply;
 import io.tidemark.wire.v1.WriteRequest;
-import io.tidemark.wire.v1.Replica;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -52,6 +50,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -223,7 +223,8 @@ class MemberCommandTest {
   @Test
   void aRemovalRevokesTheCertificateInUseThoughAnotherCopyOfTheFolderIssuedIt() throws IOException {
     Credential inUse = issueTo("b-1");
-    Server member = serve(inUse, () -> NodeStatus.newBuilder().setNode("b-1").build());
+    Server member =
+        serve(inUse, () -> status.toBuilder().setNode("b-1").setRole("follower").build());
     String url = "https://127.0.0.1:" + member.getPort();
     status = status.toBuilder().addReplicas(voter("b-1").setUrl(url)).build();
 
@@ -240,7 +241,9 @@ class MemberCommandTest {
     assertThat(run("cert revoke --force --serial " + folder.serial("a-2"))).isZero();
     revoked.add(folder.serial("a-1"));
 
-    assertThat(printedBy("cert list")).containsPattern("a-1 .*revoked").containsPattern("a-2 .*kept");
+    assertThat(printedBy("cert list"))
+        .containsPattern("a-1 .*revoked")
+        .containsPattern("a-2 .*kept");
   }
 
   @Test
@@ -274,8 +277,7 @@ class MemberCommandTest {
     assertThat(run(STAND_IN)).isEqualTo(1);
     assertThat(errors.toString()).contains("the best log's voters, [a-2, a-3]; nothing was done");
 
-    assertThat(printedBy(STAND_IN + " a-3=g.invalid"))
-        .containsPattern("copy .*a-3/ to");
+    assertThat(printedBy(STAND_IN + " a-3=g.invalid")).containsPattern("copy .*a-3/ to");
     assertThat(Inventory.read(folder.root()).names()).contains("a-3");
   }
 

@@ -451,7 +451,8 @@ public final class HardState {
   /** It outlasts a roll call that has to begin again, but not this boot's confirmation. */
   public void beginRecovery(RecoveryOrder order, Roll roll, List<Floor> proved) {
     recovery = order;
-    jump.begin(order.lost().stream().mapToLong(TxId::term).reduce(log.committed().term(), Math::max));
+    jump.begin(
+        order.lost().stream().mapToLong(TxId::term).reduce(log.committed().term(), Math::max));
     var _ = jump.choose(order, roll, highestTerm(roll, proved));
   }
 

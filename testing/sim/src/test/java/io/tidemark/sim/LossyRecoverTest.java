@@ -257,8 +257,7 @@ class LossyRecoverTest {
     assertThat(recoverFrom(first).finalStatus(id)).isEqualTo(TxStatus.COMMITTED);
     assertThat(plans.getFirst().tail())
         .as("it is listed as in doubt")
-        .isEqualTo(
-            new RecoveryPlan.Tail(new TxId(id.term(), id.seqno() - 1), id.seqno(), id));
+        .isEqualTo(new RecoveryPlan.Tail(new TxId(id.term(), id.seqno() - 1), id.seqno(), id));
   }
 
   /** So no rule can keep every Committed write and also drop every Invalid one. */

@@ -120,6 +120,29 @@ class LostMajorityIT {
   }
 
   @Test
+  void entriesThatNoHeadProvesAreListedFirstAndKeptOnlyOnRequest() throws IOException {
+    var shell = new Shell(folder);
+    try (LocalCluster cluster =
+        LocalCluster.options().voters(1).small().folder(folder.resolve("c")).start()) {
+      shell.ok("tidemark put --dir c --no-heads notes k first");
+      cluster.powerOff("east-1");
+      shell.ok("sh -c 'cp -a c/east-1/data copy && rm -r c/east-1/data && mv copy c/east-1/data'");
+      LocalCluster.delete(cluster.process("east-1").logbooks());
+      cluster.start(List.of("east-1"));
+      shell.eventually("tidemark status --dir c --no-heads", "or are copies");
+
+      String recover = "tidemark recover --dir c --no-heads --accept-risk east-1";
+      Shell.Result refusal = shell.run(recover);
+
+      assertThat(refusal.output()).contains("are in doubt", "add --keep");
+      assertThat(refusal.exitCode()).isOne();
+      assertThat(shell.run(READ).output()).contains("UNAVAILABLE");
+      assertThat(shell.keeping(recover, refusal).succeeded()).contains("They are kept");
+      shell.eventually(READ, "first");
+    }
+  }
+
+  @Test
   void aNodeWhoseLogbookShowsMoreNeitherServesOnNorFoundsAgain() throws IOException {
     var shell = new Shell(folder);
     List<String> only = List.of("east-1");

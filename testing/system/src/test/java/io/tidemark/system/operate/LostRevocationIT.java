@@ -17,9 +17,9 @@ import io.tidemark.server.archive.ObjectStore;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.RecoverRequest;
-import io.tidemark.wire.v1.Version;
 import io.tidemark.wire.v1.RevokeRequest;
 import io.tidemark.wire.v1.StatusRequest;
+import io.tidemark.wire.v1.Version;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -100,6 +100,7 @@ class LostRevocationIT {
       }
 
       var request = RecoverRequest.newBuilder().setAcceptRisk(true).addRevoked("name/named");
+      request.setKeep(Version.newBuilder().setTerm(Long.MAX_VALUE));
       Await.until("one recovery", PATIENCE, () -> recovers(cluster, request));
       for (String node : all) {
         refusedEarly.put(node, refusedBy(cluster, node));

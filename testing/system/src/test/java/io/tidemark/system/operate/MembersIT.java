@@ -147,7 +147,12 @@ class MembersIT {
     assertThat(shell.run("tidemark replace --dir old b-1 127.0.0.1:" + (port + 9)).output())
         .contains("b-1 is running");
 
-    shell.eventually("tidemark member promote --dir old b-1", "b-1 votes:");
+    Shell.Result promotion =
+        shell.eventually(
+            "tidemark member promote --dir old b-1",
+            "b-1 to have caught up",
+            result -> !result.output().contains("b-1 has not caught up"));
+    assertThat(promotion.succeeded()).contains("b-1 votes:");
     shell.eventually("tidemark transfer-leader --dir old b-1", "b-1 leads");
     assertThat(shell.ok("tidemark drain --dir old a-1")).contains("a-1 is drained");
   }

@@ -124,13 +124,13 @@ public record Shell(Path folder) {
     return run(command).succeeded();
   }
 
-  /** Runs a {@code recover}, and gives up whichever commits its refusals name. */
+  /** Runs a {@code recover}, and agrees to whichever losses and doubts its refusals name. */
   @CanIgnoreReturnValue
   public String recoverAtAnyLoss(String command) throws IOException {
-    Result result = run(command);
+    Result result = runKeeping(command);
     for (int tries = 0; result.exitCode() != 0 && tries < 10; tries++) {
       Matcher advice = Pattern.compile(" --give-up [0-9.,]*[0-9]").matcher(result.output());
-      result = run(command + (advice.find() ? advice.group() : ""));
+      result = runKeeping(command + (advice.find() ? advice.group() : ""));
     }
     return result.succeeded();
   }
