@@ -244,9 +244,11 @@ final class MemberFiles {
 
   private NodeConfig likeTheModel(Member member, NodeConfig.Listen listen) {
     String name = member.name();
+    // The model is as it was read, and lacks any member that has been placed since.
+    List<Member> members = with(configs.getOrDefault(model.name(), model), member);
     ArchiveConfig archive = model.archive();
     return folder
-        .portable(folder.configure(name, listen, with(model, member), List.of(), model.budget()))
+        .portable(folder.configure(name, listen, members, List.of(), model.budget()))
         .withApplications(model.applications())
         .withData(renamed(model.data(), name))
         .withHistory(

@@ -278,7 +278,7 @@ class MemberCommandTest {
     assertThat(errors.toString()).contains("the best log's voters, [a-2, a-3]; nothing was done");
 
     assertThat(printedBy(STAND_IN + " a-3=g.invalid")).containsPattern("copy .*a-3/ to");
-    assertThat(Inventory.read(folder.root()).names()).contains("a-3");
+    assertThat(folder.configFile("a-3")).content().contains("f.invalid", "g.invalid");
   }
 
   @Test
