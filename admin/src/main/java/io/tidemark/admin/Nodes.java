@@ -158,6 +158,10 @@ public final class Nodes implements AutoCloseable {
   }
 
   private Optional<NodeStatus> statusAt(URI address, Duration deadline) {
+    // RFC 6761 reserves these names for hosts that do not exist, so they need no look-up.
+    if (Address.of(address).host().matches(".*\\.invalid\\.?")) {
+      return Optional.empty();
+    }
     try {
       Optional<NodeStatus> answer =
           Optional.of(

@@ -231,7 +231,7 @@ public final class CertCommand {
   void list(@Mixin AdminOption admin) throws IOException {
     Register register = register();
     try (var nodes = admin.connect(folder.cluster())) {
-      if (nodes.leader(Hosts.existing(folder.cluster())).isEmpty()) {
+      if (nodes.leader(nodes.names()).isEmpty()) {
         throw new IOException("no leader answers");
       }
       register.catchUp(nodes);

@@ -1,6 +1,5 @@
 package io.tidemark.cli.operate;
 
-import io.tidemark.admin.Inventory;
 import io.tidemark.server.config.Address;
 import io.tidemark.server.config.NodeConfig.Listen;
 import io.tidemark.server.config.NodeConfig.Member;
@@ -89,12 +88,5 @@ final class Hosts {
         }
       }
     }
-  }
-
-  /** The nodes whose hosts can exist. RFC 6761 reserves the others' names, so none is looked up. */
-  static List<String> existing(Inventory cluster) {
-    return cluster.names().stream()
-        .filter(name -> !cluster.node(name).url().getHost().matches(".*\\.invalid\\.?"))
-        .toList();
   }
 }

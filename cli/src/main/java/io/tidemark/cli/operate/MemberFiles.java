@@ -72,7 +72,7 @@ final class MemberFiles {
    * expired certificates must still be renewed.
    */
   void requireCurrentIfAnyAnswers(Nodes nodes) {
-    nodes.statuses(Hosts.existing(inventory)).values().stream()
+    nodes.statuses(nodes.names()).values().stream()
         .max(Comparator.comparingLong(node -> node.getCommitted().getSeqno()))
         .ifPresent(best -> requireCurrent(best, ""));
   }

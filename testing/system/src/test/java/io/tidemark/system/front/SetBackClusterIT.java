@@ -180,8 +180,8 @@ class SetBackClusterIT {
           .isInstanceOfSatisfying(
               TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.LOST));
       String lost = String.join(",", status.at("/stop/missing").findValuesAsText("txid"));
-      String recover = "tidemark recover --dir c --accept-risk --give-up %s %s";
-      shell.runKeeping(recover.formatted(lost, String.join(" ", all))).succeeded();
+      String recover = "tidemark recover --dir c --accept-risk --give-up " + lost;
+      shell.runKeeping(recover + " " + String.join(" ", all)).succeeded();
       awaitLastingLeader();
       cluster.nodes().confirmRevocations();
       assertThat(client.get("notes", KEY, View.LINEARIZABLE).value()).isEmpty();

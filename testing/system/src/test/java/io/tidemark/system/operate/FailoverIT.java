@@ -132,9 +132,10 @@ class FailoverIT {
     start("b-1");
     shell.eventually("tidemark status --dir c --node b-1 --json", "\"node\":\"b-1\"");
 
-    String failover = "tidemark failover --dir c b a-1=127.0.0.1:%d a-2=127.0.0.1:%d";
-    assertThat(failOver(failover.formatted(port + 12, port + 15), "a-1", "a-2"))
-        .contains("The voters are");
+    String failover =
+        "tidemark failover --dir c b a-1=127.0.0.1:%d a-2=127.0.0.1:%d"
+            .formatted(port + 12, port + 15);
+    assertThat(failOver(failover, "a-1", "a-2")).contains("The voters are");
 
     shell.ok("tidemark cert confirm-revocations --dir c");
     assertThat(shell.ok("tidemark get --dir c notes k --view linearizable")).contains("second");
