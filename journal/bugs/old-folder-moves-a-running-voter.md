@@ -16,3 +16,8 @@ Kind: outage. State: fixed.
 
 **What is left.** The cluster does not record its members' serial numbers. So another copy's certificate of a node that is down must be revoked from that copy. The command says "from this folder".
 Two additions of one new name in the same second can still both pass.
+
+Two more bugs of `member add` are open. An independent tester (a model) found both by reading, and tests in `MemberCommandTest` show them. No fix was tried.
+
+- A stand-in has the lost machine's generation, so a folder from before a forced failover passes `MemberFiles.requireCurrent`. Comparing addresses would find it, but would also refuse a current folder while the leader's own file is behind.
+- `MemberFiles.renamed` replaces the first node's name anywhere in a path. The folder does not keep the pattern of `init --data`, and replacing only whole words would break one such as `/srv/disk{node}`.

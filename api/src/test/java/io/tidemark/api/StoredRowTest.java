@@ -2,6 +2,7 @@ package io.tidemark.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
@@ -15,6 +16,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.tidemark.known.KnownIssue;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +102,17 @@ class StoredRowTest {
   void aTypeThatTakesAnyFieldMayGainOne() {
     assertThat(Json.readStored(ROW, TakesTheRest.class))
         .isEqualTo(new TakesTheRest("b", 0, Map.of("amount", 700)));
+  }
+
+  record RenamedBesideTheRest(
+      String to, @Nullable Long cents, @JsonAnySetter Map<String, Object> rest) {}
+
+  @Test
+  @KnownIssue(value = "A rename looks like an extra and a new field", failsWith = "the refusal")
+  void aRenameInATypeThatTakesAnyFieldIsAnError() {
+    assertThat(catchThrowable(() -> Json.readStored(ROW, RenamedBesideTheRest.class)))
+        .as("the refusal")
+        .isInstanceOf(IllegalStateException.class);
   }
 
   @Test

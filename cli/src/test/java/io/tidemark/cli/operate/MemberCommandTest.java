@@ -20,7 +20,9 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxStatus;
 import io.tidemark.cli.Main;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.NodeId;
+import io.tidemark.server.config.ConfigFile;
 import io.tidemark.server.identity.Credential;
 import io.tidemark.wire.Wire;
 import io.tidemark.wire.v1.AdminReply;
@@ -234,6 +236,43 @@ class MemberCommandTest {
       member.shutdownNow();
     }
     assertThat(done).containsExactly("REMOVE b-1", "revoke " + inUse.identity().serial());
+  }
+
+  @Test
+  @KnownIssue(value = "The cluster records no member's serial number", failsWith = "the orders")
+  void aRemovalRevokesAnotherCopysCertificateThoughItsNodeIsDown() throws IOException {
+    String serial = issueTo("b-1").identity().serial();
+    status = status.toBuilder().addReplicas(voter("b-1").setUrl("https://b.invalid:7400")).build();
+
+    assertThat(run("member remove b-1")).isZero();
+    assertThat(done).as("the orders").contains("revoke " + serial);
+  }
+
+  @Test
+  @KnownIssue(value = "A stand-in has the lost machine's generation", failsWith = "the orders")
+  void aFolderFromBeforeAForcedFailoverAddsNoMember() {
+    Replica.Builder standIn = voter("a-2").setUrl("https://f.invalid:7400");
+    status = status.toBuilder().addReplicas(standIn).build();
+
+    var _ = run("member add b-1 b=b.invalid");
+
+    assertThat(done).as("the orders").isEmpty();
+    assertThat(errors.toString()).contains("is out of date");
+  }
+
+  @Test
+  @KnownIssue(value = "A node's name is replaced inside other words", failsWith = "the data folder")
+  void aNewMembersPathChangesOnlyWhereItNamesTheNode() throws IOException {
+    for (String node : List.of("a-1", "a-2")) {
+      Path file = folder.configFile(node);
+      String data = "data = \"/srv/data-1/" + node + "\"";
+      Files.writeString(file, Files.readString(file).replaceFirst("data = .*", data));
+    }
+
+    assertThat(run("member add b-1 b=b.invalid")).isZero();
+    assertThat(ConfigFile.readAsWritten(folder.configFile("b-1")).data())
+        .as("the data folder")
+        .hasToString("/srv/data-1/b-1");
   }
 
   @Test

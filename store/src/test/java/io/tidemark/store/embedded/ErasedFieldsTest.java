@@ -236,6 +236,18 @@ class ErasedFieldsTest {
         });
   }
 
+  record NeverFrozen(String owner, long used) {
+    public long getFrozen() {
+      return 0;
+    }
+  }
+
+  @Test
+  @KnownIssue(value = "A stored field passes for a getter's output", failsWith = "the stored row")
+  void aGetterDoesNotOverwriteAFieldThatALaterVersionStores() {
+    assertStays(ROW, rewriting(LARGE, NeverFrozen.class));
+  }
+
   @Test
   void aRowThatIsAnArrayKeepsItsLastElement() {
     assertStays(Bytes.utf8("[\"ada\",1,50]"), rewriting(LARGE, Pair.class));

@@ -10,6 +10,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
@@ -29,6 +30,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -143,19 +145,32 @@ class RunMeterTest {
 
   @Test
   void aCallThatAwaitsAHelperWithoutAProcessorSucceeds() {
-    var isWorking = new CompletableFuture<Boolean>();
-    ForkJoinPool.commonPool()
-        .execute(
-            () -> {
-              isWorking.complete(true);
-              spin();
-            });
-    isWorking.join();
-    begin(release::join);
+    beginAwaitingAHelperOf(ForkJoinPool.commonPool());
 
     pass(LIMIT.multipliedBy(2));
 
     assertSucceeds();
+  }
+
+  @Test
+  @KnownIssue(value = "A wait for a virtual thread counts as blocking", failsWith = "is overdue")
+  void aCallThatAwaitsAVirtualThreadWithoutAProcessorSucceeds() {
+    beginAwaitingAHelperOf(Thread::startVirtualThread);
+
+    pass(LIMIT.multipliedBy(2));
+
+    assertSucceeds();
+  }
+
+  private void beginAwaitingAHelperOf(Executor helpers) {
+    var isWorking = new CompletableFuture<Boolean>();
+    helpers.execute(
+        () -> {
+          isWorking.complete(true);
+          spin();
+        });
+    isWorking.join();
+    begin(release::join);
   }
 
   private static void call(Callable<Integer> transfer) {
@@ -225,7 +240,7 @@ class RunMeterTest {
   }
 
   private void assertSucceeds() {
-    assertThat(watched.isOverdue(clock.nowNanos(), /* isBusy= */ false)).isFalse();
+    assertThat(watched.isOverdue(clock.nowNanos(), /* isBusy= */ false)).as("is overdue").isFalse();
     release.complete(true);
     assertThat(ending.join()).isInstanceOf(Prepared.Ending.Ran.class);
     assertThat(watched.isOverdue(clock.nowNanos(), /* isBusy= */ true))
