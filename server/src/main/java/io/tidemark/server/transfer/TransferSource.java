@@ -147,12 +147,17 @@ final class TransferSource {
     try {
       return Checkpoint.take(folders.outgoing(), engine, log);
     } catch (EngineException e) {
-      noteIfDamage(e);
+      if (e.kind() == EngineException.Kind.DAMAGED) {
+        engine.noteDamage(e);
+      }
       throw e;
     }
   }
 
-  /** A checkpoint's files are the engine's own, so this node too must hear of their damage. */
+  /**
+   * A checkpoint's files are the engine's own, so this node too must hear of their damage. The peer
+   * would resume a damaged checkpoint for ever, while a later one may do without the file.
+   */
   private void check(String peer, int file) {
     Checkpoint checkpoint = offered.get(peer);
     try {
@@ -161,15 +166,10 @@ final class TransferSource {
       }
     } catch (EngineException e) {
       // One that was discarded meanwhile has lost its files.
-      if (offered.containsValue(checkpoint)) {
-        noteIfDamage(e);
+      if (e.kind() == EngineException.Kind.DAMAGED && offered.remove(peer, checkpoint)) {
+        engine.noteDamage(e);
+        discard(checkpoint);
       }
-    }
-  }
-
-  private void noteIfDamage(EngineException failure) {
-    if (failure.kind() == EngineException.Kind.DAMAGED) {
-      engine.noteDamage(failure);
     }
   }
 

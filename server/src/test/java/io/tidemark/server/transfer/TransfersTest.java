@@ -462,6 +462,19 @@ class TransfersTest {
   }
 
   @Test
+  void aCheckpointWithADamagedFileIsNotOfferedAgain() throws IOException {
+    TransferSource source = sourceOn(rotten(machine("e1").commit(1, 3)));
+    var first = Manifest.decode(source.serve("w2", new TransferCall.Offer(0)));
+
+    for (int file = 0; file < first.files().size(); file++) {
+      source.serve("w2", new TransferCall.Doubt(file));
+    }
+
+    var next = Manifest.decode(source.serve("w2", new TransferCall.Offer(first.id())));
+    assertThat(next.id()).isNotEqualTo(first.id());
+  }
+
+  @Test
   void roomIsMadeOnlyForAStateThatHasMatchedItsChecksums() throws IOException {
     Member near = start("w1", rotten(machine("w1").commit(2, 20)));
     Member behind = startBehind("w1");

@@ -1,18 +1,22 @@
 package io.tidemark.store.engine.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.primitives.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.DataFiles;
+import io.tidemark.store.engine.rocks.db.EngineFailures;
 import io.tidemark.store.history.History;
+import io.tidemark.store.os.Libc;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -87,6 +91,91 @@ class DamagedHistoryTest {
     assertHistoryBeginsAt(1, damaged);
   }
 
+  @Test
+  void anErrorInReadingThatPassesCostsNoHistory() throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    TxId pinned = versions.getFirst();
+    rig.engine.holdHistory(pinned::seqno);
+    Path table = fileWithMiddleValueOf(1);
+
+    for (int minute = 0; minute < 20; minute++) {
+      rig.engine.noteDamage(errorInReading(table));
+      rig.pass(Duration.ofMinutes(1));
+      rig.engine.state().scrubber().awaitPass();
+    }
+
+    assertThat(rig.engine.damage()).isEmpty();
+    assertThat(new History(rig.engine).digest(pinned))
+        .isEqualTo(new History(rig.model).digest(pinned));
+  }
+
+  @Test
+  void anErrorInReadingThatLastsShortensTheHistory() throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    Path table = fileWithMiddleValueOf(1);
+    var damage = rig.engine.state().database().damage();
+
+    for (int checks = 0; checks < 10; checks++) {
+      rig.engine.noteDamage(errorInReading(table));
+      assertThat(damage.historyThrough()).isZero();
+      damage.checkUnreadableHistory(
+          _ -> {
+            throw errorInReading(table);
+          });
+    }
+    rig.settle();
+
+    assertHistoryBeginsAt(2, table);
+  }
+
+  @Test
+  void aTableThatCanBeReadAgainButIsWrongShortensTheHistory() throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    Path damaged = spoilMiddleValueOf(1);
+
+    rig.engine.noteDamage(errorInReading(damaged));
+    rig.pass(Duration.ofMinutes(1));
+    rig.engine.state().scrubber().awaitPass();
+    rig.settle();
+
+    assertHistoryBeginsAt(2, damaged);
+  }
+
+  @Test
+  void aTableThatHasGoneIsNoDamageToTheStateThoughACheckpointStillHasIt() throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    Path damaged = spoilMiddleValueOf(1);
+    Path checkpoint = temp.resolve("earlier");
+    var _ = rig.engine.checkpoint(checkpoint);
+    assertReadMeetsDamage(Rig.BALANCES, 1);
+    rig.settle();
+
+    assertThatThrownBy(() -> rig.engine.verify(checkpoint))
+        .isInstanceOfSatisfying(EngineException.class, rig.engine::noteDamage);
+
+    assertHistoryBeginsAt(2, damaged);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A state does not open without a table of its history",
+      failsWith = "the opening without the table")
+  void aTableOfTheHistoryThatIsMissingAtAStartOnlyShortensThat() throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    Path table = fileWithMiddleValueOf(1);
+    rig.engine.close();
+    Files.delete(table);
+
+    assertThatCode(rig::restart).as("the opening without the table").doesNotThrowAnyException();
+    rig.settle();
+
+    assertHistoryBeginsAt(2, table);
+  }
+
+  private static EngineException errorInReading(Path file) {
+    return EngineFailures.ofReading(new IOException(Libc.describe(5)), file);
+  }
+
   private void rewrite(Space space, int times, int bytes) {
     for (int version = 0; version < times; version++) {
       var random = new Random(version);
@@ -104,19 +193,26 @@ class DamagedHistoryTest {
 
   /** A table's first and last blocks may be cached. Returns the file. */
   private Path spoilMiddleValueOf(int version) throws IOException {
-    byte[] mark =
-        Rig.SPACES.stream()
-            .map(space -> rig.model.viewAt(versions.get(version)).get(Rig.key(space, "k2")))
-            .filter(value -> value != null)
-            .map(value -> value.bytes().slice(500, 600).array())
-            .findAny()
-            .orElseThrow();
+    Path file = fileWithMiddleValueOf(version);
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[Bytes.indexOf(bytes, partOfMiddleValueOf(version))] ^= 1;
+    return Files.write(file, bytes);
+  }
+
+  private byte[] partOfMiddleValueOf(int version) {
+    return Rig.SPACES.stream()
+        .map(space -> rig.model.viewAt(versions.get(version)).get(Rig.key(space, "k2")))
+        .filter(value -> value != null)
+        .map(value -> value.bytes().slice(500, 600).array())
+        .findAny()
+        .orElseThrow();
+  }
+
+  private Path fileWithMiddleValueOf(int version) throws IOException {
+    byte[] mark = partOfMiddleValueOf(version);
     for (Path file : Trees.list(rig.folder.resolve("db"))) {
-      byte[] bytes = isOfHistory(file) ? Files.readAllBytes(file) : new byte[0];
-      int at = Bytes.indexOf(bytes, mark);
-      if (at >= 0) {
-        bytes[at] ^= 1;
-        return Files.write(file, bytes);
+      if (isOfHistory(file) && Bytes.indexOf(Files.readAllBytes(file), mark) >= 0) {
+        return file;
       }
     }
     throw new AssertionError("no file has the value");

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.rocksdb.LiveFileMetaData;
@@ -17,10 +18,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Which files of a database are known to be damaged. The state is damaged only for as long as it
- * uses one of them. A table of the history never counts, since that history can be given up.
- * Thread-safe.
+ * uses one of them. A table of the history never counts, since that history can be given up. That
+ * is final, so after an error in reading it waits until the error has lasted. Thread-safe.
  */
 public final class Damage {
+  /** A table of the history that the disk has refused to read, and the end of its last run. */
+  private record Unreadable(long seqno, int failedChecks) {}
+
   /** Stands for the file of damage that names none, such as that of the list of files. */
   public static final String UNNAMED = "";
 
@@ -29,7 +33,11 @@ public final class Damage {
   /** RocksDB names a file only in the text of an error. */
   private static final Pattern DATA_FILE = Pattern.compile("/((values-)?\\d+\\.(sst|blob))");
 
+  /** Five minutes at the scrub's pace. Until then, no copy of the state can be made. */
+  private static final int MOST_FAILED_CHECKS = 10;
+
   private final Map<String, EngineException> byFile = new ConcurrentHashMap<>();
+  private final Map<String, Unreadable> unreadableHistory = new ConcurrentHashMap<>();
   private final AtomicLong historyThrough = new AtomicLong();
 
   Damage() {}
@@ -68,20 +76,64 @@ public final class Damage {
     }
   }
 
+  /**
+   * Checks each table of the history that could not be read. One thread at a time may call it.
+   *
+   * @param check takes a table's name, and throws unless that is sound or has gone
+   */
+  public void checkUnreadableHistory(Consumer<String> check) {
+    unreadableHistory.forEach(
+        (file, known) -> {
+          try {
+            check.accept(file);
+            unreadableHistory.remove(file);
+          } catch (EngineException e) {
+            if (e.kind() != EngineException.Kind.DAMAGED) {
+              return; // It says nothing about the table.
+            }
+            int failed = known.failedChecks() + 1;
+            if (EngineFailures.mayPass(e) && failed < MOST_FAILED_CHECKS) {
+              unreadableHistory.put(file, new Unreadable(known.seqno(), failed));
+            } else {
+              unreadableHistory.remove(file);
+              giveUpHistory(known.seqno(), e);
+            }
+          }
+        });
+  }
+
   void note(EngineException found, Supplier<List<LiveFileMetaData>> tables) {
     String file = fileOf(found);
-    Optional<LiveFileMetaData> ofHistory =
-        file.endsWith(".sst") && !byFile.containsKey(file)
-            ? tables.get().stream()
-                .filter(table -> DataFiles.nameOf(table).equals(file))
-                .filter(table -> Arrays.equals(table.columnFamilyName(), Column.UNDO.storedName()))
-                .findAny()
-            : Optional.empty();
-    if (ofHistory.isEmpty()) {
-      byFile.merge(file, found, (known, _) -> EngineFailures.mayPass(known) ? found : known);
+    if (!file.endsWith(".sst") || byFile.containsKey(file)) {
+      noteInRows(file, found);
       return;
     }
-    long seqno = Longs.fromByteArray(ofHistory.get().largestKey());
+    // A checkpoint may still have a table that the state has dropped.
+    for (LiveFileMetaData table : tables.get()) {
+      if (!DataFiles.nameOf(table).equals(file)) {
+        continue;
+      }
+      if (Arrays.equals(table.columnFamilyName(), Column.UNDO.storedName())) {
+        noteInHistory(file, Longs.fromByteArray(table.largestKey()), found);
+      } else {
+        noteInRows(file, found);
+      }
+    }
+  }
+
+  private void noteInRows(String file, EngineException found) {
+    byFile.merge(file, found, (known, _) -> EngineFailures.mayPass(known) ? found : known);
+  }
+
+  private void noteInHistory(String file, long seqno, EngineException found) {
+    if (!EngineFailures.mayPass(found)) {
+      giveUpHistory(seqno, found);
+    } else if (unreadableHistory.putIfAbsent(file, new Unreadable(seqno, 0)) == null) {
+      LOG.error("A table of the history is given up if this lasts: {}", found.getMessage());
+    }
+  }
+
+  private void giveUpHistory(long seqno, EngineException found) {
     if (historyThrough.getAndAccumulate(seqno, Math::max) < seqno) {
       LOG.error("The history before transaction {} is given up: {}", seqno, found.getMessage());
     }

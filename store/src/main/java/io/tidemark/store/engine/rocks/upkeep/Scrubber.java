@@ -108,7 +108,12 @@ public final class Scrubber implements AutoCloseable {
     database.damage().keepOnly(() -> files().keySet());
     if (manifestCheck.isDone() && clock.instant().isAfter(nextManifestCheck)) {
       nextManifestCheck = clock.instant().plus(BETWEEN_MANIFEST_CHECKS);
-      manifestCheck = manifestThread.submit(this::checkManifest);
+      manifestCheck =
+          manifestThread.submit(
+              () -> {
+                checkManifest();
+                database.damage().checkUnreadableHistory(this::checkTableIfUsed);
+              });
     }
     if (pass.isDone() && clock.instant().isAfter(nextPass)) {
       nextPass = clock.instant().plus(BETWEEN_PASSES);
@@ -145,6 +150,17 @@ public final class Scrubber implements AutoCloseable {
       ManifestFile.verify(database.folder());
     } catch (EngineException e) {
       note(e);
+    }
+  }
+
+  private void checkTableIfUsed(String name) {
+    try {
+      OptionalInt checksum = database.files().getOrDefault(name, OptionalInt.empty());
+      DataFiles.check(database.folder().resolve(name), checksum, _ -> {});
+    } catch (EngineException e) {
+      if (database.files().containsKey(name)) {
+        throw e;
+      }
     }
   }
 
