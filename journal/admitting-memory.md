@@ -15,7 +15,7 @@ A request reserves its worst case once, before it is parsed, and then never wait
 | --- | --- | --- |
 | A body on its way | As it arrives, outside the heap, to a budget of its own | It is refused, and the rest is dropped |
 | The request as objects | Before the parse. `BodyWeight` counts a JSON body's commas, and `WireElements` walks a protobuf message | It is refused whole |
-| A read's reply | When it is made. Only as many are being made as there are threads | The read is refused |
+| A read's reply | When it is made, [however small](bugs/small-replies-pass-the-share.md). Only as many are being made as there are threads | The read is refused |
 | A page of a stream | Likewise. The page is cut to a quarter of the room | The stream ends, if one transaction is too large |
 | A list's reply | With the list, at 256 bytes a call. Larger results are charged as they come | The list is refused; a large result is left for a resend |
 | A write's result | When it is made | Later writes of that connection pause |

@@ -9,6 +9,7 @@ import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.api.TxStatus;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.log.TermHistory;
 import io.tidemark.replica.lead.Proposal;
 import io.tidemark.replica.message.Sequenced;
@@ -123,6 +124,19 @@ class InflightProposalsTest {
     queue("south", 1);
 
     assertThat(propose()).isEqualTo(1);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A write that waits for its connection holds up its identity's other connections",
+      failsWith = "the other connection's write")
+  void aWriteOfAnotherConnectionPassesOneThatIsBackedUp() {
+    Share north = queue("north", 1, true);
+    var request =
+        Request.of(new Principal("north", Role.MEMBER), new Operation.Call("list", Bytes.EMPTY));
+    writeQueue.add(new Submission(new Call(request, false), north, Submission.ANY_TERM, 0));
+
+    assertThat(propose()).as("the other connection's write").isEqualTo(1);
   }
 
   @Test

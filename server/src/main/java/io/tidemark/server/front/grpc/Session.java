@@ -246,6 +246,11 @@ final class Session extends ReplyChannel implements SessionStream.Listener {
   }
 
   @Override
+  public void countPosted(long bytes) {
+    callContext.countPosted(bytes);
+  }
+
+  @Override
   public boolean fillsItsShare() {
     return callContext.fillsItsShare();
   }

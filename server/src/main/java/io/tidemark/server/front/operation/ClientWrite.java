@@ -159,7 +159,7 @@ final class ClientWrite implements Write, Runnable {
     if (resultBytes < CallContext.UNIT_BYTES) {
       origin.mailbox().leave(answer);
     } else {
-      origin.mailbox().postReply(origin.caller(), resultBytes, answer);
+      origin.mailbox().postCounted(origin::countPosted, resultBytes, answer);
     }
   }
 

@@ -263,6 +263,7 @@ public final class Operations {
                     .mailbox()
                     .offerAnswer(
                         origin.caller(),
+                        origin::countPosted,
                         built,
                         () -> origin.reply(built),
                         refusal -> tally.fail(origin, tag, refusal));

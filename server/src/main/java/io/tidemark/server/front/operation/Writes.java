@@ -25,6 +25,10 @@ final class Writes {
   void admit(ReplyChannel origin, Request request, long bytes) {
     var call = new WriteCall(origin.caller(), request.getTag(), request.getWrite(), origin);
     replica.requireKeepingUp();
+    // In its identity's line, this write would hold up those of other connections.
+    if (origin.isSingle() && origin.fillsItsShare()) {
+      throw refusal(Gate.UNTAKEN_REPLIES, "replies");
+    }
     if (!origin.hasReserved(origin.caller().account().writeBytes(), bytes)) {
       charge(origin, bytes);
     }
@@ -38,9 +42,6 @@ final class Writes {
     IdentityBudget account = origin.caller().account();
     if (origin.takesNoCredit() && account.proposed().isOverloaded()) {
       throw refusal(Gate.SESSION_CREDIT, "writes");
-    }
-    if (origin.takesNoCredit() && origin.fillsItsShare()) {
-      throw refusal(Gate.UNTAKEN_REPLIES, "replies");
     }
     if (!account.writeBytes().tryTake(bytes)) {
       throw refusal(Gate.MEMORY, "writes");

@@ -148,6 +148,7 @@ public final class CallContext {
                   } else {
                     mailbox.offerAnswer(
                         caller,
+                        this::countPosted,
                         made,
                         () -> send.accept(part, null),
                         refusal -> send.accept(Optional.empty(), refusal));
@@ -173,17 +174,25 @@ public final class CallContext {
 
   /**
    * Settles what a list reserves, once its calls are counted and before any is parsed. Throws if
-   * its reply has no room. Any thread may call this, as part of {@linkplain #keepReservedUntil the
-   * work}.
+   * its reply has no room, or if its calls would have to wait for this connection to take replies.
+   * Any thread may call this, as part of {@linkplain #keepReservedUntil the work}.
    */
   public void reserveExactly(long requestBytes, long replyBytes) {
     Objects.requireNonNull(reservation).keepOnly(requestBytes);
+    if (fillsItsShare()) {
+      throw ReservedRoom.refusal(caller.account(), true);
+    }
     replyRoom = ReservedRoom.forReply(caller.account(), replyBytes);
   }
 
   /** Whether the charge comes out of what the call has reserved. */
   boolean hasReserved(FairBudget.Share budget, long bytes) {
     return reservation != null && reservation.covers(budget, bytes);
+  }
+
+  /** See {@link ReplyChannel#countPosted}. */
+  public void countPosted(long bytes) {
+    connection.addPosted(bytes);
   }
 
   /** See {@link ReplyChannel#fillsItsShare}. */

@@ -5,7 +5,6 @@ import io.netty.util.concurrent.EventExecutor;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.propose.Write;
 import io.tidemark.replica.service.ReplicaService;
-import io.tidemark.server.front.admission.FairBudget;
 import io.tidemark.server.front.admission.Footprint;
 import io.tidemark.server.front.loop.Gatherer;
 import io.tidemark.wire.v1.BackupChunk;
@@ -19,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
@@ -152,33 +152,34 @@ public final class Mailbox {
    * Posts the task that sends a read's answer, or, if the caller's share has no room for a large
    * one, the task that refuses it. So a thread holds only the answer that it is making, and no read
    * need reserve the largest that it could have.
+   *
+   * @param count counts an answer of any size as untaken until the loop has run its task
    */
   public void offerAnswer(
-      Caller caller, Message answer, Runnable send, Consumer<TidemarkException> refuse) {
+      Caller caller,
+      LongConsumer count,
+      Message answer,
+      Runnable send,
+      Consumer<TidemarkException> refuse) {
     long bytes = Footprint.ofAnswer(answer);
     if (bytes < CallContext.UNIT_BYTES
         || caller.account().replyBytes().hasRoomFor(bytes)
         || isForAnOperator(answer)) {
-      postReply(caller, bytes, send);
+      postCounted(count, bytes, send);
     } else {
       post(() -> refuse.accept(NO_ROOM));
     }
   }
 
-  /** Posts a task that sends a reply, which counts as untaken meanwhile if it is large. */
-  public void postReply(Caller caller, long bytes, Runnable send) {
-    if (bytes < CallContext.UNIT_BYTES) {
-      post(send);
-      return;
-    }
-    FairBudget.Share budget = caller.account().replyBytes();
-    budget.take(bytes);
+  /** Posts a task that sends a reply, which counts as untaken meanwhile. */
+  public void postCounted(LongConsumer count, long bytes, Runnable send) {
+    count.accept(bytes);
     post(
         () -> {
           try {
             send.run();
           } finally {
-            budget.release(bytes);
+            count.accept(-bytes);
           }
         });
   }

@@ -88,6 +88,11 @@ public final class ManyWrites extends ReplyChannel {
   }
 
   @Override
+  public void countPosted(long bytes) {
+    callContext.countPosted(bytes);
+  }
+
+  @Override
   public boolean fillsItsShare() {
     return callContext.fillsItsShare();
   }

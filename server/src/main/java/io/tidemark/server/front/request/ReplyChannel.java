@@ -60,6 +60,14 @@ public abstract class ReplyChannel implements WriteCall.Listener {
   public void slowDown(long nanos) {}
 
   /**
+   * Counts a reply that waits for the loop as untaken, or with a negative number ends that. Any
+   * thread may call this.
+   */
+  public void countPosted(long bytes) {
+    caller.account().replyBytes().take(bytes);
+  }
+
+  /**
    * Whether the identity's untaken replies fill its share, and this connection has some of them. No
    * other lack of memory may pause a write. Any thread may call this.
    */

@@ -118,6 +118,11 @@ public final class SingleRequest extends ReplyChannel {
   }
 
   @Override
+  public void countPosted(long bytes) {
+    callContext.countPosted(bytes);
+  }
+
+  @Override
   public boolean fillsItsShare() {
     return callContext.fillsItsShare();
   }

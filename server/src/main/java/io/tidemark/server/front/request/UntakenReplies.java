@@ -8,6 +8,7 @@ import io.netty.channel.ChannelPromise;
 import io.tidemark.server.front.admission.FairBudget;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The replies that one connection has yet to take, over all its calls. They are the only memory
@@ -29,6 +30,7 @@ final class UntakenReplies {
   private final Channel channel;
   private final FairBudget.Share budget;
   private final Meter meter = new Meter();
+  private final AtomicLong postedBytes = new AtomicLong();
   private volatile long bytes;
   private boolean isWatching;
 
@@ -54,9 +56,15 @@ final class UntakenReplies {
     }
   }
 
+  /** As {@link #add}, for replies that still wait for the loop. Any thread may call this. */
+  void addPosted(long more) {
+    budget.take(more);
+    postedBytes.addAndGet(more);
+  }
+
   /** Whether this connection is among those that fill its identity's share. Any thread may ask. */
   boolean fillTheShare() {
-    return bytes >= CallContext.UNIT_BYTES && fill(budget);
+    return bytes + postedBytes.get() >= CallContext.UNIT_BYTES && fill(budget);
   }
 
   private void lookLater(long sentBefore, int looks) {

@@ -2,6 +2,7 @@ package io.tidemark.server.front.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.known.KnownIssue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,20 @@ class SharesTest {
 
     assertThat(budget.newShare().tryTake(128 << 10)).isTrue();
     assertThat(budget.used()).isLessThanOrEqualTo(288 << 20);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "Stopped readers can leave no room for the reply to another bank's long list",
+      failsWith = "room for a list")
+  void stoppedReadersLeaveRoomForTheReplyToAThousandCalls() {
+    var replies = new FairBudget(256 << 20);
+    for (int reader = 0; reader < 180; reader++) {
+      FairBudget.Share share = replies.newShare();
+      share.take(share.room());
+    }
+
+    assertThat(replies.newShare().tryTake(1000 * 256)).as("room for a list").isTrue();
   }
 
   @Test

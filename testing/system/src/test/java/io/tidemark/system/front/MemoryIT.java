@@ -124,14 +124,7 @@ class MemoryIT {
 
   @Test
   void readersWhoHaveStoppedShutNobodyElseOut() throws Exception {
-    var writer = rig.grpc(node, rig.admin()).stub();
-    Version before = writer.write(SessionIT.put("heavy", "k", "").build()).getTxid();
-    WriteRequest.Builder heavy = WriteRequest.newBuilder();
-    for (String key : List.of("a", "b", "c", "d")) {
-      heavy.mergeFrom(SessionIT.put("heavy", key, "x".repeat(1_000_000)).build());
-    }
-    writer.write(heavy.build());
-    var feed = FeedRequest.newBuilder().setAfter(before).addTables("heavy").build();
+    FeedRequest feed = heavyFeed();
     for (int i = 0; i < 80; i++) {
       Grpc reader = rig.grpc(node, rig.issue("stopped-" + i, Role.AUDITOR));
       rude.add(reader);
@@ -146,6 +139,26 @@ class MemoryIT {
       assertThat(bank.get("/v1/kv/t/newcomer/k").ok().value()).isEqualTo(value);
       assertThat(rig.bufferBytes(node)).isLessThan(256 << 20);
     }
+  }
+
+  @Test
+  void aStalledConnectionsLargeWriteIsRefusedAndDoesNotJoinItsIdentitysLine() throws Exception {
+    FeedRequest feed = heavyFeed();
+    var identity = rig.issue("stalled", Role.ADMIN);
+    Grpc stalled = rig.grpc(node, identity);
+    rude.add(stalled);
+    for (int i = 0; i < 80; i++) {
+      SessionIT.sendAndIgnore(stalled, TidemarkGrpc.getFeedMethod(), feed).halfClose();
+    }
+
+    WriteRequest large = SessionIT.put("t", "stalled/k", "x".repeat(5000)).build();
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> stalled.stub().write(large))
+                    .hasMessageContaining("more replies"));
+    rig.https(node, identity).put("/v1/kv/t/stalled/other", "v").ok();
   }
 
   @Test
@@ -165,6 +178,18 @@ class MemoryIT {
         Request.newBuilder().setWrite(SessionIT.put("t", "uploader/k", "x".repeat(7 << 20)));
     assertThatThrownBy(() -> rig.grpc(node, bank).ask(large.build()))
         .hasMessageContainingAll("RESOURCE_EXHAUSTED", "half sent");
+  }
+
+  /** A feed that begins with a transaction of 4 MB. */
+  private FeedRequest heavyFeed() throws Exception {
+    var writer = rig.grpc(node, rig.admin()).stub();
+    Version before = writer.write(SessionIT.put("heavy", "k", "").build()).getTxid();
+    WriteRequest.Builder heavy = WriteRequest.newBuilder();
+    for (String key : List.of("a", "b", "c", "d")) {
+      heavy.mergeFrom(SessionIT.put("heavy", key, "x".repeat(1_000_000)).build());
+    }
+    writer.write(heavy.build());
+    return FeedRequest.newBuilder().setAfter(before).addTables("heavy").build();
   }
 
   private double pausedSeconds() {
