@@ -19,6 +19,7 @@ import io.tidemark.store.rights.Rights;
 import io.tidemark.store.rights.RuleReader;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
+import io.tidemark.store.txn.audit.Act;
 import io.tidemark.store.txn.flat.KeyAccess;
 import io.tidemark.store.window.Span;
 import io.tidemark.store.window.StoredKey;
@@ -101,7 +102,17 @@ public final class ClientTransactions {
     mutate(commit.mutations(), context);
   }
 
-  static void mutate(List<Mutation> mutations, TransactionContext context) {
+  /** Several nodes may write the row of one act, and the first one's stays. */
+  static void run(Operation.ServerWrite write, TransactionContext context) {
+    mutate(
+        write.mutations().stream().filter(row -> !isRecordedAct(row, context)).toList(), context);
+  }
+
+  private static boolean isRecordedAct(Mutation row, TransactionContext context) {
+    return row.table().equals(Act.TABLE.name()) && context.get(Act.TABLE, row.key()) != null;
+  }
+
+  private static void mutate(List<Mutation> mutations, TransactionContext context) {
     for (Mutation mutation : mutations) {
       Table table = context.catalog().table(mutation.table());
       switch (mutation) {

@@ -541,7 +541,7 @@ public final class Preparer {
         case Operation.Call call ->
             returned = call(context.procedure(call.procedure()), call, context, kind);
         case Operation.Commit commit -> ClientTransactions.run(commit, context, snapshot);
-        case Operation.ServerWrite write -> ClientTransactions.mutate(write.mutations(), context);
+        case Operation.ServerWrite write -> ClientTransactions.run(write, context);
         case Operation.Inline inline -> inline.body().accept(context);
         case Operation.Cancel _ -> {}
         case Operation.Shipped _ -> throw new IllegalStateException("a shipped run is run again");

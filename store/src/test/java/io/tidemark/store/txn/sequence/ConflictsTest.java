@@ -9,9 +9,11 @@ import io.tidemark.api.procedure.Table;
 import io.tidemark.store.txn.Mutation;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Outcome;
+import io.tidemark.store.txn.audit.Act;
 import io.tidemark.store.window.WindowLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A client transaction takes effect if nothing that it read has changed, whatever ran near it. */
@@ -21,6 +23,22 @@ class ConflictsTest {
   private static final Bytes OTHER = Bytes.utf8("b");
 
   private final Leader leader = new Leader(new WindowLimits(1000, 1 << 20, 64));
+
+  @Test
+  void ofTwoNodesThatWriteTheRowOfOneActTheFirstWins() {
+    String trail = Act.TABLE.name();
+    var first = leader.prepare(Operation.ServerWrite.of(trail, Map.of("a", "{\"n\":1}")));
+    var second =
+        leader.prepare(Operation.ServerWrite.of(trail, Map.of("a", "{\"n\":2}", "b", "{}")));
+    leader.sequencer.submitAll(List.of(first, second));
+    leader.finishReruns();
+    var third = leader.execute(Operation.ServerWrite.of(trail, Map.of("a", "{\"n\":3}")));
+
+    assertThat(List.of(first.token(), second.token(), third))
+        .allMatch(reply -> reply.outcome instanceof Outcome.Applied);
+    assertThat(leader.get(Act.TABLE, SEAT)).isEqualTo(Bytes.utf8("{\"n\":1}"));
+    assertThat(leader.get(Act.TABLE, OTHER)).isEqualTo(Bytes.utf8("{}"));
+  }
 
   @Test
   void aRewriteThatWasOnlyPredictedIsNoConflict() {
