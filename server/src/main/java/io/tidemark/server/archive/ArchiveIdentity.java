@@ -158,9 +158,15 @@ record ArchiveIdentity(List<Entry> records, List<Entry> unproved, List<Entry> do
   }
 
   /**
-   * Records that rows through a sequence number are gone on purpose, so that no node reports it.
+   * Records that an administrator has given up whatever is lacking through a sequence number. The
+   * leading zero tells this from a retention's record, which says that all of it is gone.
    */
   static void giveUpThrough(Archive archive, long seqno) throws IOException {
+    add(archive, Kind.LOST, "0" + seqno, new byte[0]);
+  }
+
+  /** Records that the retention deletes the log before the copy of the state at this number. */
+  static void noteDeletionBefore(Archive archive, long seqno) throws IOException {
     add(archive, Kind.LOST, Long.toString(seqno), new byte[0]);
   }
 

@@ -465,7 +465,7 @@ public final class StateCopier {
     }
     recordKeeping().doWithoutLogThrough(seqno, kept);
     // Without a record, a retention that is lengthened later would take this for a loss.
-    ArchiveIdentity.giveUpThrough(archive, seqno);
+    ArchiveIdentity.noteDeletionBefore(archive, seqno);
     for (ArchiveIdentity.Entry lost :
         ArchiveIdentity.read(archive).all(ArchiveIdentity.Kind.LOST)) {
       if (Long.parseLong(lost.value()) < seqno) {

@@ -75,7 +75,7 @@
  *   <li>{@code identity/INCARNATION-forked-TERM}: Nothing. Releases before 0.5.0 noted a fork so,
  *       and it is passed over.
  *   <li>{@code identity/INCARNATION-lost-SEQNO}: Nothing. The log through there was given up, by
- *       the retention or {@code move --lost}.
+ *       the retention or {@code move --lost}. The latter puts a zero before the number.
  *   <li>{@code spare/NAME/UUID}: Stands in for the damaged object {@code NAME}, where the store
  *       refuses to overwrite it.
  *   <li>{@code INCARNATION/KIND_twin/...}, {@code KIND_twin/...}: The same bytes as the object

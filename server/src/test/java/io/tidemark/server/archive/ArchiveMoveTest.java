@@ -248,6 +248,16 @@ class ArchiveMoveTest {
   }
 
   @Test
+  void givingUpWhatIsLackingIsNoRetentionThoughACopyOfTheStateIsAtThatPoint() throws IOException {
+    long copied = StateCopy.list(source).getLast().position().seqno();
+
+    moveTo(source).begin(new OldPlaces(_ -> source, OLD_URL), copied, true);
+
+    assertThat(ArchiveIdentity.read(source).givenUpThrough(0, cluster.terms())).isEqualTo(copied);
+    assertThat(new GivenUp(source).log(cluster.terms())).isEmpty();
+  }
+
+  @Test
   void aPlaceThatWasGivenUpAsLostNamesTheNewOneToARestore() throws IOException {
     moveTo(target).begin(inUse(source), cluster.committed.position().seqno(), true);
 
