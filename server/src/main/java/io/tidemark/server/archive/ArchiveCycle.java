@@ -130,7 +130,10 @@ public final class ArchiveCycle {
       }
       TermHistory committed = terms.truncateAfter(replicaStatus.committed().seqno());
       Optional<LogEntry> recovery = unfollowedBreakIn(committed);
-      TermHistory blind = recovery.filter(BreakEntry::isBlind).map(_ -> committed).orElse(null);
+      watch.forgetDroppedIfSettled(committed);
+      // After a power cut, a node may not know that the break in its log is Committed.
+      TermHistory blind =
+          unfollowedBreakIn(terms).filter(BreakEntry::isBlind).map(_ -> terms).orElse(null);
       if (!look(self(ancestry, replicaStatus), before, blind) || watch.dropped().isPresent()) {
         return BUSY_PAUSE;
       }
@@ -187,13 +190,13 @@ public final class ArchiveCycle {
   }
 
   /** The entry that began the last recovery, if the disk has it and this node has not gone on. */
-  private Optional<LogEntry> unfollowedBreakIn(TermHistory committed) {
-    long term = committed.recoveryTerm();
-    if (term <= Math.max(writer.part.incarnation(), committed.incarnation().term())) {
+  private Optional<LogEntry> unfollowedBreakIn(TermHistory terms) {
+    long term = terms.recoveryTerm();
+    if (term <= Math.max(writer.part.incarnation(), terms.incarnation().term())) {
       return Optional.empty();
     }
     try {
-      return log.read(committed.firstSeqnoAfter(term - 1).orElseThrow() - 1, 0).stream()
+      return log.read(terms.firstSeqnoAfter(term - 1).orElseThrow() - 1, 0).stream()
           .filter(entry -> entry.term() == term)
           .findFirst();
     } catch (TrimmedException | DamagedLogException _) {
@@ -282,6 +285,11 @@ public final class ArchiveCycle {
   /** What the node gives and takes with a copy of the state. */
   public UnarchivedLog unarchivedLog() {
     return log;
+  }
+
+  /** Whether the entry after a sequence number came with a copy, and awaits the archive. */
+  boolean isCarried(long seqno) {
+    return log.isCarried(seqno);
   }
 
   /** A restore from the archive can reach this sequence number. */

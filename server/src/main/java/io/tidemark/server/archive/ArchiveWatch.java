@@ -66,6 +66,7 @@ final class ArchiveWatch {
   private final Bookmark bookmark;
   private final LongSupplier clock;
   private final MetaFile<StopNote> stopNote;
+  private final DroppedNote dropped;
 
   /** Only the place that had a take-over can show that it was undone. Any other may be stale. */
   private final boolean isStoppedElsewhere;
@@ -91,6 +92,7 @@ final class ArchiveWatch {
     this.access = access;
     this.clock = nanoClock;
     bookmark = new Bookmark(notes, url);
+    dropped = new DroppedNote(notes);
     stopNote = MetaFile.ofText(notes, "stopped", STOP_NOTE, StopNote::text, StopNote::parse);
     Stored<StopNote> noted = stopNote.read();
     StopNote note =
@@ -110,7 +112,7 @@ final class ArchiveWatch {
    *
    * @param checked how far this node has compared the archive with its log
    * @param isLeaderless whether a roll call or a recovery may be about to go by this look
-   * @param blind the node's committed history, if its last recovery was made without the archive
+   * @param blind the history of the node's log, if its last recovery was made without the archive
    */
   void look(
       ArchiveAccess.Self self, TxId checked, boolean isLeaderless, @Nullable TermHistory blind)
@@ -184,8 +186,16 @@ final class ArchiveWatch {
     return latest.use == use;
   }
 
-  /** It never waits, and gives the same object for as long as nothing changes. */
+  /** It never waits, and gives an equal object for as long as nothing changes. */
   ArchiveEvidence evidence() {
+    ArchiveEvidence seen = latestEvidence();
+    return dropped
+        .get()
+        .map(commit -> new ArchiveEvidence(seen.state(), seen.heads(), seen.detail(), commit))
+        .orElse(seen);
+  }
+
+  private ArchiveEvidence latestEvidence() {
     Look look = Objects.requireNonNullElse(dismissal.get(), latest);
     boolean isStale = look.use == Use.WRITES && clock.getAsLong() - look.nanos > FRESH_NANOS;
     if (look.use != null && !isStale) {
@@ -239,28 +249,31 @@ final class ArchiveWatch {
             ? LogReach.endSince(part, end, isLeaderless)
             : LogReach.endOf(part, checked);
     epochs = found;
+    Optional.ofNullable(blind).flatMap(this::droppedBy).ifPresent(dropped::keep);
     return new ArchiveEvidence(
         State.REACHED,
         Stream.concat(contradiction.stream(), end.stream())
             .map(archive::headAt)
             .distinct()
             .toList(),
-        "",
-        blind == null ? null : droppedBy(blind));
+        "");
   }
 
   /** Once the archive has recorded a recovery, its end is that of the recovery's own part. */
-  private ArchiveEvidence.@Nullable Dropped droppedBy(TermHistory kept) {
+  private Optional<ArchiveEvidence.Dropped> droppedBy(TermHistory kept) {
     long term = kept.recoveryTerm();
     return end.filter(last -> last.id().term() < term && epochs.thatBegan(term).isEmpty())
         .filter(last -> !ArchivedLog.agreeAt(last.seqno(), kept, last.terms()))
-        .map(last -> new ArchiveEvidence.Dropped(last.id(), term))
-        .orElse(null);
+        .map(last -> new ArchiveEvidence.Dropped(last.id(), term));
   }
 
-  /** The archived commit that the latest look found to have been dropped unseen, if any. */
+  /** The archived commit that a look has found to have been dropped unseen, until it is settled. */
   Optional<TxId> dropped() {
-    return Optional.ofNullable(latest.evidence.dropped()).map(ArchiveEvidence.Dropped::id);
+    return dropped.get().map(ArchiveEvidence.Dropped::id);
+  }
+
+  void forgetDroppedIfSettled(TermHistory committed) {
+    dropped.forgetIfSettled(committed, epochs);
   }
 
   private void publish(@Nullable Use use, ArchiveEvidence found) {

@@ -117,7 +117,7 @@ final class CarriedLog implements LogReader, UnarchivedLog {
     return position;
   }
 
-  private boolean isCarried(long seqno) {
+  boolean isCarried(long seqno) {
     return seqno < own.base().seqno() && seqno >= base().seqno();
   }
 

@@ -2,7 +2,6 @@ package io.tidemark.server.archive;
 
 import io.tidemark.log.TermHistory;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** How far one query must do without the oldest retired rows. */
 final class LackingRows {
@@ -10,18 +9,12 @@ final class LackingRows {
   private final ArchiveRetention retention;
   private final TermHistory terms;
   private final LogReach reach;
-  private final AtomicLong lastHole;
   private boolean passesAll;
 
-  /**
-   * @param lastHole shared by the node's queries. The rows after this sequence number were lacking,
-   *     and on record as given up, when one of them came there
-   */
-  LackingRows(ArchivedLog log, ArchiveRetention retention, TermHistory terms, AtomicLong lastHole) {
+  LackingRows(ArchivedLog log, ArchiveRetention retention, TermHistory terms) {
     this.log = log;
     this.retention = retention;
     this.terms = terms;
-    this.lastHole = lastHole;
     reach = LogReach.ofRows(log, terms);
   }
 
@@ -40,16 +33,11 @@ final class LackingRows {
       return deleted;
     }
     passesAll = true;
-    long hole = lastHole.get();
-    long end = hole > deleted ? endOfHoleAfter(hole) : hole;
-    return end > hole ? end : endOfHoleAfter(deleted);
+    return endOfHoleAfter(deleted);
   }
 
   /** Whether this query, having met a hole, would pass over it if it were asked again. */
   boolean wouldNowPass(long hole) throws IOException {
-    if (passesAll && hole < reach.givenUpThrough()) {
-      lastHole.set(hole);
-    }
     return passesAll && givenUpBefore(Long.MAX_VALUE) > hole;
   }
 

@@ -63,7 +63,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -132,7 +131,6 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
   private final ArchiveCycle cycle;
   private final ArchivedLog archived;
 
-  private final AtomicLong lackingSeqno = new AtomicLong();
   private final RetiredRuns retiredRuns;
   private final ArchiveRetention retention;
   private final SharedPlace shared;
@@ -525,7 +523,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
     // A check must not be answered from memory, and mends what it reads.
     ArchivedLog source = reading.archiveOnly() ? archived.afresh(archive) : archived;
     var reader = new ArchiveReader(source, retention, reading);
-    var whole = new WholeLog(log, terms, reader, health::isSilent);
+    var whole = new WholeLog(log, terms, reader, health::isSilent, cycle::isCarried);
     return reading.archiveOnly() ? new ArchiveOnlyLog(whole, jobs.archiver) : whole;
   }
 
@@ -540,7 +538,7 @@ final class LiveArchive implements ArchiveService, Archiver.Host, SharedPlace.Vo
             whole,
             archived.slices(terms),
             jobs.index,
-            new LackingRows(archived, retention, terms, lackingSeqno),
+            new LackingRows(archived, retention, terms),
             new MemoryAllowance());
     return new RetiredReader(application, snapshot, retiredRuns, origin, clock);
   }

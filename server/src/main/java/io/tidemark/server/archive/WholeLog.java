@@ -11,30 +11,48 @@ import io.tidemark.log.TrimmedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The node's log, and before it the archive's, so that readers need not know where one ends. */
+/**
+ * The node's log, and before it the archive's, so that readers need not know where one ends.
+ *
+ * @param isCarried whether the entry after a sequence number is in the {@link CarriedLog}
+ */
 record WholeLog(
     LogReader local,
     Supplier<TermHistory> terms,
     @Nullable ArchiveReader archived,
-    BooleanSupplier isSilent)
+    BooleanSupplier isSilent,
+    LongPredicate isCarried)
     implements LogReader {
+  WholeLog(
+      LogReader local,
+      Supplier<TermHistory> terms,
+      @Nullable ArchiveReader archived,
+      BooleanSupplier isSilent) {
+    this(local, terms, archived, isSilent, _ -> false);
+  }
+
   @Override
   public TxId base() {
     return local.base();
   }
 
-  /** Throws {@code UNAVAILABLE} if the entries are in the archive, and that fails. */
+  /**
+   * Throws {@code UNAVAILABLE} if the entries are on their way to the archive, or reading it fails.
+   */
   @Override
   public List<LogEntry> read(long seqno, int maxBytes) {
     try {
       return local.read(seqno, maxBytes);
     } catch (TrimmedException | DamagedLogException lacking) {
+      // Asked first, as a carried entry is deleted once the archive has it.
+      boolean isOnItsWay = isCarried.test(seqno);
       List<LogEntry> older = readArchived(seqno, maxBytes);
       if (older.isEmpty()) {
-        throw lacking;
+        throw isOnItsWay ? outOfReach() : lacking;
       }
       return older;
     }

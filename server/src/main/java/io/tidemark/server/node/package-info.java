@@ -90,6 +90,8 @@
  *   <li>{@code TMAS}: Note of a take-over. The reason for the stop, and on a second line the
  *       archive's URL, which 0.3.0 left out. That is {@code -} until the node's archive has shown
  *       the take-over.
+ *   <li>{@code TMAD}: Note of a dropped commit. Its ID, a space and the term of the recovery.
+ *   <li>{@code TMCL}: Carried log. See {@code CarriedLog}.
  *   <li>{@code TMIP}, {@code TMFP}: Installed position, flushed position. <em>position</em>.
  *   <li>{@code TMRV}: Revocations. One key on each line.
  *   <li>{@code TMCP}: Checkpoint manifest. ID (8), <em>position</em>, count (4), and for each file

@@ -1,11 +1,16 @@
 package io.tidemark.server.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
+import io.tidemark.api.ErrorCode;
+import io.tidemark.api.TidemarkException;
+import io.tidemark.api.TxId;
 import io.tidemark.log.DamagedLogException;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.LogReader;
+import io.tidemark.log.TrimmedException;
 import io.tidemark.store.engine.MemoryEngine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +40,24 @@ class WholeLogTest {
     var log = new WholeLog(rotten, cluster::terms, archived, () -> false);
 
     assertThat(log.read(0, 1).getFirst().lastId()).isEqualTo(cluster.committed.position());
+  }
+
+  @Test
+  void anEntryThatIsCarriedUntilTheArchiveHasItIsNotTooOld() {
+    LogReader emptied =
+        Reflection.newProxy(
+            LogReader.class,
+            (_, _, _) -> {
+              throw new TrimmedException(0, new TxId(1, 9));
+            });
+
+    var log =
+        new WholeLog(emptied, LogPosition.ORIGIN::terms, null, () -> false, seqno -> seqno >= 5);
+
+    assertThatThrownBy(() -> log.read(4, 1)).isInstanceOf(TrimmedException.class);
+    assertThatThrownBy(() -> log.read(5, 1))
+        .isInstanceOfSatisfying(
+            TidemarkException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
   @Test

@@ -52,6 +52,28 @@ class WaivedRecoveryTest {
   }
 
   @Test
+  void theStopOutlastsAnotherOutageOfTheArchiveAndARestart() throws IOException {
+    survivor.kill();
+    TxId dropped = commitAndArchive();
+    loseTheOthers(true);
+    recoverUnderAWaiver();
+    archiving.heal();
+    assertAllStopFor(dropped);
+
+    archiving.mounts().forEach(mount -> mount.setFaults(1));
+    assertAllStopFor(dropped);
+    all.forEach(Machine::kill);
+    all.forEach(Machine::start);
+    assertAllStopFor(dropped);
+
+    archiving.heal();
+    assertAllStopFor(dropped);
+    all.forEach(machine -> s.recover(machine, all, dropped));
+    commitAndArchive();
+    assertThat(archiveEnd().term()).isEqualTo(s.term());
+  }
+
+  @Test
   void aRecoveryThatDroppedNothingGoesOn() throws IOException {
     commitAndArchive();
     loseTheOthers(true);
