@@ -18,6 +18,7 @@ A moved row is as new as its table, but the log has it as an older write. The st
 
 The record of each file that a move writes now says when that was, and how old its oldest value is. A lost table may hold rows of any move since it began, so the repair starts before the oldest value of those, if the log reaches that far.
 The two numbers follow the others in the record, where 0.5.0 ignores them. A file that 0.5.0 has listed counts as moved at its last move, with values of any age, which is the former rule.
+The first move after the upgrade stores that origin in those records. At first it did not, so every such file passed for the newest move's, and an upgraded node never repaired. An independent tester (a model) found that on a real node. `ValueFilesTest.aFileThatAnEarlierReleaseListedIsNotTakenForALaterMoves` shows it.
 
 | Other option | Why not |
 | --- | --- |

@@ -129,7 +129,7 @@ final class OpenState implements AutoCloseable {
         new LargeValueCache(
             Tuning.largeValueCacheBytes(options.memoryBytes()), head.position().seqno());
     survey = new KeySurvey(database.live(), hot, defersWarming);
-    upkeep = new Upkeep(database, freeBytes, clock);
+    upkeep = new Upkeep(database, freeBytes, this::reserveBytes, clock);
     scrubber = new Scrubber(database, record.files(), values, clock);
     scrubber.noteMissingFiles();
     diskUse = new DiskUse(database, record.files(), values, clock);
@@ -442,8 +442,13 @@ final class OpenState implements AutoCloseable {
     return new StateHeader(position(), oldest());
   }
 
+  /** The room for one move of large values, out of the engine's files or RocksDB's. */
+  long moveBytes() {
+    return Math.max(values.neededBytes(), upkeep.moveBytes());
+  }
+
   private long reserveBytes() {
-    return RESERVE_BYTES + values.neededBytes();
+    return RESERVE_BYTES + moveBytes();
   }
 
   private void requireReserve() {

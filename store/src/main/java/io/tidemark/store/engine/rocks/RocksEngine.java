@@ -195,7 +195,7 @@ public final class RocksEngine implements Engine {
 
   /** The part of that which is for a move, and which an empty state would not need. */
   public long moveBytes() {
-    return state.values().neededBytes();
+    return state.moveBytes();
   }
 
   /** Throws whatever has made RocksDB stop taking writes. Only opening it again resumes them. */

@@ -7,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.RequestId;
 import io.tidemark.api.procedure.RecordKey;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.data.Family;
 import io.tidemark.store.data.RequestKeys;
 import io.tidemark.store.data.Space;
@@ -113,6 +114,74 @@ class UpkeepTest {
     rig.settle();
 
     assertThat(files(".blob")).containsAll(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 40})
+  void aFullDiskGetsBackTheDeadValuesOfAnEarlierRelease(int oneDeadIn) {
+    fill(DETAILS, 2000, true);
+    long full = largeBytes();
+    IntStream.range(0, 2000 / oneDeadIn)
+        .forEach(
+            i -> rig.commit(writer -> writer.write(Rig.key(DETAILS, "k" + i * oneDeadIn), null)));
+    rig.engine.flush();
+    rig.freeBytes = OpenState.RESERVE_BYTES;
+    rig.settle();
+    rig.settle();
+
+    // Any state may keep 4 MiB of dead values.
+    long deadBytes = 2000L / oneDeadIn * VALUE_BYTES;
+    assertThat(largeBytes()).isLessThan(full - deadBytes + (4 << 20) + VALUE_BYTES);
+    assertReadsAsTheModel();
+  }
+
+  @Test
+  @KnownIssue(
+      value = "RocksDB empties a file of values only whole, and only its oldest",
+      failsWith = "the bytes of large rows")
+  void aFullDiskGetsBackDeadValuesFromAnEarlierFileThatOutgrowsTheReserve() {
+    for (int key = 0; key < 1200; key++) {
+      byte[] name = Rig.key(DETAILS, "k" + key);
+      byte[] value = new byte[VALUE_BYTES];
+      random.nextBytes(value);
+      rig.prepare(writer -> writer.write(name, value));
+    }
+    rig.flushAsEarlierRelease();
+    IntStream.range(0, 120)
+        .forEach(key -> rig.commit(writer -> writer.write(Rig.key(DETAILS, "k" + key), null)));
+    rig.engine.flush();
+    rig.freeBytes = OpenState.RESERVE_BYTES;
+    rig.settle();
+    rig.freeBytes = rig.engine.neededBytes();
+    rig.settle();
+
+    assertThat(largeBytes()).as("the bytes of large rows").isLessThan(1150L * VALUE_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedRowsGiveTheirDiskBackThoughSomeViewIsAlwaysOpen(boolean isEarlierFormat) {
+    Space space = isEarlierFormat ? DETAILS : new Space(Family.APPEND, "t");
+    fill(space, 300, isEarlierFormat);
+    rig.settle();
+    View older = rig.engine.view();
+    IntStream.range(0, 300)
+        .filter(key -> key % 3 > 0)
+        .forEach(key -> rig.commit(writer -> writer.write(Rig.key(space, "k" + key), null)));
+    for (int round = 0; round < 8; round++) {
+      rig.settle();
+      View newer = rig.engine.view();
+      rig.put(Rig.BALANCES, "round", "number " + round);
+      rig.engine.flush();
+      older.close();
+      older = newer;
+    }
+    long bytes =
+        new ColumnFiles(rig.engine.state().database(), Column.ofKey(space.start())).bytes();
+    older.close();
+
+    assertThat(bytes).isLessThan(100L * VALUE_BYTES * 4 / 3);
+    assertReadsAsTheModel();
   }
 
   @Test

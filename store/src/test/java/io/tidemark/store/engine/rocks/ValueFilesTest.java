@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.store.data.ByteWriter;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.data.TxBatch;
 import io.tidemark.store.data.Versioned;
@@ -16,6 +17,7 @@ import io.tidemark.store.engine.View;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.DataFiles;
+import io.tidemark.store.engine.rocks.db.MetaKey;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.values.ValueFile;
 import io.tidemark.store.engine.rocks.values.ValueFiles;
@@ -301,6 +303,28 @@ class ValueFilesTest {
     Files.delete(folder.resolve(DataFiles.nameOf(tables.getFirst().getFirst())));
 
     assertThat(RewoundState.of(folder, temp.resolve("scratch"), new TxId(1, 1))).isEmpty();
+  }
+
+  @Test
+  void aFileThatAnEarlierReleaseListedIsNotTakenForALaterMoves() {
+    open(Duration.ZERO, 1 << 30);
+    rig.put(DETAILS, "old", "v".repeat(2000));
+    rig.engine.flush();
+    ValueFile old = values().list().files().firstEntry().getValue();
+    var record = new ByteWriter(64).putNumber(old.number());
+    record.putNumber(old.keysAt()).putNumber(old.bytes());
+    record.putNumber(Integer.toUnsignedLong(old.checksum())).putNumber(0).putNumber(0);
+    rig.engine.state().database().putMeta(MetaKey.VALUE_FILE.key(old.number()), record);
+    rig.restart();
+
+    writeAll();
+    writeMost();
+    rig.settle();
+    rig.settle();
+    rig.restart();
+
+    assertThat(values().list().files()).containsKey(old.number());
+    assertThat(values().list().oldestMovedSince(2)).isBetween(2L, KEYS + 1L);
   }
 
   @Test

@@ -7,16 +7,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 import org.rocksdb.Status;
 
 /** One column's files: what they are, and the compactions that the engine asks for itself. */
 public record ColumnFiles(Database database, Column column) {
+  private static final Pattern BLOB_BYTES =
+      Pattern.compile("total_blob_bytes: (\\d+) .*?garbage_blob_bytes: (\\d+)");
+
   /** Each level's table files. Level 0 has its newest first, and the others are in key order. */
   public List<List<SstFileMetaData>> levels() {
     return database.call(
@@ -42,6 +47,30 @@ public record ColumnFiles(Database database, Column column) {
   /** Table files and blob files. */
   public long bytes() {
     return property("live-sst-files-size") + property("live-blob-file-size");
+  }
+
+  /** The live bytes of each blob file, oldest first. Only a description has them. */
+  public long[] liveBlobBytes() {
+    String described =
+        database.call(db -> db.getProperty(database.handle(column), "rocksdb.sstables"));
+    return BLOB_BYTES
+        .matcher(described)
+        .results()
+        .mapToLong(blob -> Long.parseLong(blob.group(1)) - Long.parseLong(blob.group(2)))
+        .toArray();
+  }
+
+  /** RocksDB's own number of its last write. */
+  public long lastWrite() {
+    return database.call(RocksDB::getLatestSequenceNumber);
+  }
+
+  /**
+   * Whether a reader holds an earlier flush's snapshot from before a {@link #lastWrite}. A
+   * compaction would keep the rows that it sees.
+   */
+  public boolean hasReadersBefore(long write) {
+    return property("num-snapshots") > 1 && property("oldest-snapshot-sequence") < write;
   }
 
   /** Changes one of RocksDB's settings, until the database is closed. */

@@ -21,9 +21,17 @@ final class Reclaimer {
   private static final byte[] FIRST_KEY = {0};
   private static final byte[] LAST_KEY = {-1};
 
+  /** For the tables that a pass writes beside the values. */
+  private static final long MARGIN_BYTES = 8 << 20;
+
+  /** Moved values go to files of at most this size, and a cramped disk keeps no more for a move. */
+  private static final long FILE_BYTES = 64 << 20;
+
   private final ColumnFiles files;
   private final LongSupplier freeBytes;
+  private final LongSupplier reserveBytes;
   private final Rush rush;
+  private volatile long moveBytes;
 
   /** The share of the files of values that compactions empty, oldest first; zero for none. */
   private double collectedShare;
@@ -33,7 +41,11 @@ final class Reclaimer {
 
   private long deadAtStart;
 
-  Reclaimer(ColumnFiles files, LongSupplier freeBytes, Rush rush) {
+  /** RocksDB's last write when the pass fell due. Only readers from before that hold it up. */
+  private long dueAtWrite;
+
+  Reclaimer(ColumnFiles files, LongSupplier freeBytes, LongSupplier reserveBytes, Rush rush) {
+    this.reserveBytes = reserveBytes;
     this.rush = rush;
     this.files = files;
     this.freeBytes = freeBytes;
@@ -46,9 +58,10 @@ final class Reclaimer {
     if (next == null && isDue(levels)) {
       next = FIRST_KEY;
       deadAtStart = count(MetaKey.DEAD_BYTES);
+      dueAtWrite = files.lastWrite();
     }
     byte[] from = next;
-    if (from == null) {
+    if (from == null || files.hasReadersBefore(dueAtWrite)) {
       return false;
     }
     // RocksDB can compact a tiered column only as a whole.
@@ -77,37 +90,69 @@ final class Reclaimer {
     Tolerance most = tolerance();
     return collectedShare > 0
         || deletes > Math.max(most.deletes(), entries * most.beginShare())
-        || dead > Math.max(most.deadBytes(), files.bytes() * most.endShare());
+        || dead > Math.max(most.deadBytes(), files.bytes() * toleranceOfBytes().endShare());
+  }
+
+  /** The room that emptying one of RocksDB's files of values takes, on a cramped disk. */
+  long moveBytes() {
+    return moveBytes;
   }
 
   private Tolerance tolerance() {
     return Tolerance.of(rush.isOn() && Tolerance.hasRoom(freeBytes.getAsLong(), files.bytes()));
   }
 
+  /** That for dead bytes, which is less on a cramped disk if RocksDB has files of values. */
+  private Tolerance toleranceOfBytes() {
+    if (!hasCrampedValues()) {
+      return tolerance();
+    }
+    return freeBytes.getAsLong() < reserveBytes.getAsLong() ? Tolerance.STOPPED : Tolerance.CRAMPED;
+  }
+
+  private boolean hasCrampedValues() {
+    return freeBytes.getAsLong() < Tolerance.CRAMPED_BYTES && files.property("num-blob-files") > 0;
+  }
+
   private void reviewCollection() {
+    boolean isCramped = hasCrampedValues();
+    long largest = isCramped ? Arrays.stream(files.liveBlobBytes()).max().orElse(0) : 0;
+    moveBytes = Math.min(largest, FILE_BYTES);
     long bytes = files.property("live-blob-file-size");
-    long count = files.property("num-blob-files");
-    // RocksDB rounds down, so a quarter of a few files would be none.
-    double share = count < 16 ? 1 : 0.25;
-    Tolerance most = tolerance();
+    Tolerance most = toleranceOfBytes();
     boolean wanted =
         blobGarbage()
                 > Math.max(
                     most.deadBytes(),
                     bytes * (collectedShare > 0 ? most.endShare() : most.beginShare()))
-            || Tolerance.areTooMany(count, bytes);
-    // A file goes only once its last value has moved, which may be at the end of the pass.
-    boolean fits =
-        collectedShare > 0 || freeBytes.getAsLong() > 1.5 * share * (bytes - blobGarbage());
-    double chosen = wanted && fits ? share : 0;
+            || Tolerance.areTooMany(files.property("num-blob-files"), bytes);
+    double chosen = wanted ? shareThatFits() : 0;
     if (chosen != collectedShare) {
       files.set(
           options ->
               options
+                  .setBlobFileSize(isCramped ? FILE_BYTES / 4 : FILE_BYTES)
                   .setEnableBlobGarbageCollection(chosen > 0)
-                  .setBlobGarbageCollectionAgeCutoff(share));
+                  .setBlobGarbageCollectionAgeCutoff(chosen));
       collectedShare = chosen;
     }
+  }
+
+  /**
+   * A file goes only once its last value has moved, which may be at the end of the pass. So a pass
+   * takes the oldest files that fit in half of the free disk, or one that fits at all.
+   */
+  private double shareThatFits() {
+    long[] live = files.liveBlobBytes();
+    long room = freeBytes.getAsLong() - MARGIN_BYTES;
+    int count = 0;
+    long taken = 0;
+    while (count < live.length && taken + live[count] <= (count == 0 ? room : room / 2)) {
+      taken += live[count++];
+    }
+    // RocksDB rounds down, so a quarter of a few files would be none.
+    double usual = live.length < 16 ? 1 : 0.25;
+    return count == 0 ? 0 : Math.min(usual, (count + 0.5) / live.length);
   }
 
   private long blobGarbage() {

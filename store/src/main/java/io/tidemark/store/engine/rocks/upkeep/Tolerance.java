@@ -17,6 +17,12 @@ record Tolerance(double beginShare, double endShare, double deadBytes, double de
   /** For values on a disk that is about to stop writes, whatever their moves cost. */
   static final Tolerance CRAMPED = new Tolerance(0.04, 0.02, 4 << 20, 10_000);
 
+  /** A disk with less free is cramped. */
+  static final long CRAMPED_BYTES = 256 << 20;
+
+  /** Once writes have stopped no more values die, so no share is too small. */
+  static final Tolerance STOPPED = new Tolerance(0, 0, 4 << 20, 10_000);
+
   private static final long FEW_FILES = 1000;
 
   static Tolerance of(boolean isRushedWithRoom) {

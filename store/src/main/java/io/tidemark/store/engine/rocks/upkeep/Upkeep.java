@@ -66,7 +66,16 @@ public final class Upkeep implements AutoCloseable {
   private volatile boolean holdingWrites;
   private volatile boolean closed;
 
-  public Upkeep(Database database, LongSupplier freeBytes, InstantSource clock) {
+  /** RocksDB's last write when the crowded ranges last had their turn. */
+  private long crowdedAtWrite;
+
+  /**
+   * Starts idle.
+   *
+   * @param reserveBytes writes stop while less is free
+   */
+  public Upkeep(
+      Database database, LongSupplier freeBytes, LongSupplier reserveBytes, InstantSource clock) {
     this.rush = new Rush(clock);
     this.database = database;
     this.freeBytes = freeBytes;
@@ -77,7 +86,7 @@ public final class Upkeep implements AutoCloseable {
         mergers.put(column, new Merger(files, freeBytes, rush));
       }
       if (column.hasDeletes()) {
-        reclaimers.add(new Reclaimer(files, freeBytes, rush));
+        reclaimers.add(new Reclaimer(files, freeBytes, reserveBytes, rush));
       }
     }
   }
@@ -175,6 +184,15 @@ public final class Upkeep implements AutoCloseable {
     }
   }
 
+  /** Any thread: the room that must stay free for RocksDB to give back its dead values. */
+  public long moveBytes() {
+    long most = 0;
+    for (Reclaimer reclaimer : reclaimers) {
+      most = Math.max(most, reclaimer.moveBytes());
+    }
+    return most;
+  }
+
   Rush rush() {
     return rush;
   }
@@ -234,11 +252,21 @@ public final class Upkeep implements AutoCloseable {
     return mergers.values().stream().anyMatch(Merger::step);
   }
 
-  /** Waits while a reader holds an earlier flush's snapshot, whose rows compaction would keep. */
   private boolean reclaim() {
-    if (new ColumnFiles(database, Column.META).property("num-snapshots") > 1) {
+    boolean worked = compactCrowded();
+    for (Reclaimer reclaimer : reclaimers) {
+      worked |= reclaimer.step();
+    }
+    return worked;
+  }
+
+  /** Waits for the readers that were there at its last turn, but not for those that came since. */
+  private boolean compactCrowded() {
+    var meta = new ColumnFiles(database, Column.META);
+    if (meta.hasReadersBefore(crowdedAtWrite)) {
       return false;
     }
+    crowdedAtWrite = meta.lastWrite();
     boolean worked = false;
     for (Crowded each : List.copyOf(crowded.values())) {
       ScanRange range = each.range;
@@ -250,9 +278,6 @@ public final class Upkeep implements AutoCloseable {
         crowded.remove(Bytes.wrap(range.start()));
         worked = true;
       }
-    }
-    for (Reclaimer reclaimer : reclaimers) {
-      worked |= reclaimer.step();
     }
     return worked;
   }

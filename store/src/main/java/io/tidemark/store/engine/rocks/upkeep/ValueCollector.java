@@ -1,5 +1,7 @@
 package io.tidemark.store.engine.rocks.upkeep;
 
+import static io.tidemark.store.engine.rocks.upkeep.Tolerance.CRAMPED_BYTES;
+
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.DataFiles;
 import io.tidemark.store.engine.rocks.db.EngineThreads;
@@ -29,8 +31,6 @@ public final class ValueCollector implements AutoCloseable {
 
   /** With less free, files are deleted at once. */
   private static final long AMPLE_BYTES = 2L << 30;
-
-  private static final long CRAMPED_BYTES = 256 << 20;
 
   /** For the tables and the list that a move writes. */
   private static final long MARGIN_BYTES = 8 << 20;

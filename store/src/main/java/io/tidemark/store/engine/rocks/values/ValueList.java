@@ -83,6 +83,15 @@ public record ValueList(
       Collection<Long> dropped,
       AtomicWrites writes) {
     SortedMap<Long, ValueFile> next = new TreeMap<>(files);
+    if (newMovedAt != movedAt) {
+      // A record of release 0.5.0 takes its origin from the head, so it needs its own from now on.
+      var inherited = new ValueFile.Origin(movedAt, 0);
+      files.values().stream()
+          .filter(file -> file.origin().equals(inherited))
+          .filter(file -> !dropped.contains(file.number()))
+          .filter(file -> changed.stream().noneMatch(other -> other.number() == file.number()))
+          .forEach(file -> file.put(writes));
+    }
     long last = lastNumber;
     for (ValueFile file : changed) {
       next.put(file.number(), file);
