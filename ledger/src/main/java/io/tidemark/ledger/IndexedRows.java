@@ -54,7 +54,7 @@ final class IndexedRows {
     return isRetired ? archive().read(from, end) : kept.read(from, end);
   }
 
-  /** The last sequence number whose rows the archive has given up, or zero. */
+  /** The end of the oldest rows that the archive has given up, or of a hole just met. Else zero. */
   long givenUp() {
     return retiredSeqno == 0 ? 0 : archive().givenUpBefore(Long.MAX_VALUE);
   }

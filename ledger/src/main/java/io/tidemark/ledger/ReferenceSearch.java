@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Limits;
 import io.tidemark.api.Row;
@@ -146,7 +147,7 @@ public final class ReferenceSearch {
     int question = Long.hashCode(References.hash(asked, 0, asked.length));
     SearchCursor start =
         cursor == null
-            ? new SearchCursor(question, kept.version(), retired, retired, 0)
+            ? new SearchCursor(question, kept.version(), retired, retired, 0, false)
             : SearchCursor.decode(cursor, question);
     tx.requireInHistory(start.version());
     return new ReferenceSearch(tx, kept, reference, bank).pageFrom(start);
@@ -158,7 +159,7 @@ public final class ReferenceSearch {
       long end = at.version().seqno();
       at = search(new IndexedRows(tx, kept, keys), at, end);
       if (at.passed() < end || at.split() == 0) {
-        return page(at.passed() < end ? at : null, false);
+        return page(at.passed() < end ? at : null, at.hasSkipped());
       }
       at = at.at(0, 0);
       if (!hits.isEmpty()) {
@@ -169,14 +170,25 @@ public final class ReferenceSearch {
     long givenUp = rows.givenUp();
     long end = Math.min(at.split(), kept.version().seqno());
     at = search(rows, at.passed() < givenUp ? at.at(givenUp, 0) : at, end);
-    return page(at.passed() < end ? at : null, givenUp > 0);
+    return page(at.passed() < end ? at : null, givenUp > 0 || at.hasSkipped());
   }
 
   /** Adds hits until the page has more than it can hold, or has read enough. */
   private SearchCursor search(IndexedRows rows, SearchCursor start, long end) {
     SearchCursor at = start;
     while (at.passed() < end) {
-      Part part = rows.read(at.passed(), end);
+      Part part;
+      try {
+        part = rows.read(at.passed(), end);
+      } catch (TidemarkException e) {
+        // A cursor that release 0.5.0 can read has no room to say that rows were passed over.
+        long holeEnd = e.code() == ErrorCode.TOO_OLD && tx.isOnlyRelease() ? rows.givenUp() : 0;
+        if (holeEnd <= at.passed()) {
+          throw e;
+        }
+        at = at.skipping(Math.min(holeEnd, end));
+        part = new Part(List.of(), at.passed());
+      }
       for (Appended each : part.rows()) {
         Row row = each.row();
         bytesRead += (long) ROW_BYTES + row.key().length() + row.value().length();

@@ -26,7 +26,11 @@ public interface RetiredRecord {
    */
   @Nullable RecordIndex indexAfter(long seqno);
 
-  /** How far the archive has given rows up, if all of those are dated before this time. Else 0. */
+  /**
+   * How far the archive has given rows up, if all of those are dated before this time. Else 0. A
+   * query that has asked with {@code Long.MAX_VALUE}, and then gets {@code TOO_OLD} at a later hole
+   * that was given up, learns the end of that hole by asking so again.
+   */
   long givenUpBefore(long millis);
 
   /** Scans the rows that the node still has, where {@link Reader#scan} would refuse the range. */

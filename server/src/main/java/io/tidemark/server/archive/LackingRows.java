@@ -11,6 +11,9 @@ final class LackingRows {
   private final LogReach reach;
   private boolean passesAll;
 
+  /** The end of the last hole that this query has met, and that is on record as given up. */
+  private long holeEnd;
+
   LackingRows(ArchivedLog log, ArchiveRetention retention, TermHistory terms) {
     this.log = log;
     this.retention = retention;
@@ -20,7 +23,8 @@ final class LackingRows {
 
   /**
    * How far rows are given up, if all of those are dated before a time. Only the retention knows
-   * their dates. A query that asks for all times also passes what a lost archive had.
+   * their dates. A query that asks for all times also passes what a lost archive had, and a later
+   * hole once it has met that.
    */
   long givenUpBefore(long millis) throws IOException {
     long deleted =
@@ -33,12 +37,26 @@ final class LackingRows {
       return deleted;
     }
     passesAll = true;
-    return endOfHoleAfter(deleted);
+    return Math.max(holeEnd, endOfHoleAfter(deleted));
   }
 
-  /** Whether this query, having met a hole, would pass over it if it were asked again. */
-  boolean wouldNowPass(long hole) throws IOException {
-    return passesAll && givenUpBefore(Long.MAX_VALUE) > hole;
+  /**
+   * Notes that this query has met a hole after a sequence number.
+   *
+   * @return whether it would begin beyond the hole if it were asked again
+   */
+  boolean meet(long hole) throws IOException {
+    if (!passesAll) {
+      return false;
+    }
+    if (givenUpBefore(Long.MAX_VALUE) > hole) {
+      return true;
+    }
+    long end = hole < reach.givenUpThrough() ? endOfHoleAfter(hole) : hole;
+    if (end > hole) {
+      holeEnd = end;
+    }
+    return false;
   }
 
   private long endOfHoleAfter(long seqno) throws IOException {

@@ -39,7 +39,7 @@ record RetiredOrigin(
     try {
       return read(after, through);
     } catch (TidemarkException e) {
-      if (e.code() == ErrorCode.TOO_OLD && whole.ask(() -> lacking.wouldNowPass(after))) {
+      if (e.code() == ErrorCode.TOO_OLD && whole.ask(() -> lacking.meet(after))) {
         throw TidemarkException.unavailable("the archive has given up more rows than was known");
       }
       throw e;

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.Json;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.log.LogEntry;
 import io.tidemark.log.LogPosition;
 import io.tidemark.log.TermHistory;
@@ -197,24 +196,32 @@ class UnbrokenLogTest {
 
   @Test
   void retiredRowsThatTheArchiveLacksAreNamedUntilTheyAreBack() throws IOException {
+    MemoryEngine state = stateWithRetiredRows();
     HoleSearch holes = holes();
-    holes.requireRetiredRows(cluster.terms(), 5);
+    assertThat(problemWithRetiredRows(state, holes)).isEmpty();
     var all = Map.copyOf(store.objects);
     emptyTheArchive();
 
-    assertThatThrownBy(() -> holes.requireRetiredRows(cluster.terms(), 5))
-        .hasMessageContaining("lacks rows that have retired");
+    assertThat(problemWithRetiredRows(state, holes)).contains("lacks rows that have retired");
 
     store.objects.putAll(all);
-    holes.requireRetiredRows(cluster.terms(), 5);
+    assertThat(problemWithRetiredRows(state, holes)).isEmpty();
   }
 
   @Test
   void retiredRowsThatWereGivenUpAreNoProblem() throws IOException {
+    MemoryEngine state = stateWithRetiredRows();
     emptyTheArchive();
     ArchiveIdentity.giveUpThrough(archive, 5);
 
-    assertThatCode(() -> holes().requireRetiredRows(cluster.terms(), 5)).doesNotThrowAnyException();
+    assertThat(problemWithRetiredRows(state, holes())).isEmpty();
+  }
+
+  private MemoryEngine stateWithRetiredRows() {
+    var state = new MemoryEngine();
+    state.replaceWith(cluster.committed.durableBatches());
+    retireFiveTransactions(state);
+    return state;
   }
 
   @Test
@@ -271,32 +278,34 @@ class UnbrokenLogTest {
   }
 
   @Test
-  void aSearchThatMeetsALaterHoleHidesNoEarlierRowsFromTheNext() throws IOException {
+  void aSearchPassesALaterHoleThatWasGivenUpAndHidesNoRowsFromTheNext() throws IOException {
     Archive.Span lost = archive.chunksFrom(0).get(3);
     store.objects.remove(archive.nameOf(lost));
     LackingRows search = lacking();
     assertThat(search.givenUpBefore(Long.MAX_VALUE)).isZero();
-    assertThat(search.wouldNowPass(lost.first() - 1)).isFalse();
+    assertThat(search.meet(lost.first() - 1)).isFalse();
+    assertThat(search.givenUpBefore(Long.MAX_VALUE)).isZero();
 
     ArchiveIdentity.giveUpThrough(archive, last());
-    assertThat(lacking().wouldNowPass(lost.first() - 1)).as("a statement").isFalse();
-    var _ = search.wouldNowPass(lost.first() - 1);
+    LackingRows statement = lacking();
+    assertThat(statement.meet(lost.first() - 1)).isFalse();
+    assertThat(statement.givenUpBefore(cluster.millis)).isZero();
+    assertThat(search.meet(lost.first() - 1)).isFalse();
 
-    assertThat(search.givenUpBefore(Long.MAX_VALUE)).isZero();
+    assertThat(search.givenUpBefore(Long.MAX_VALUE)).isEqualTo(lost.last());
+    assertThat(lacking().givenUpBefore(Long.MAX_VALUE)).isZero();
   }
 
-  @Test
-  @KnownIssue(
-      value = "a search that meets a later hole gets TOO_OLD, though the hole was given up",
-      failsWith = "passes the hole")
-  void aSearchPassesALaterHoleThatWasGivenUp() throws IOException {
-    Archive.Span lost = archive.chunksFrom(0).get(3);
-    store.objects.remove(archive.nameOf(lost));
-    ArchiveIdentity.giveUpThrough(archive, last());
-    LackingRows search = lacking();
-    assertThat(search.givenUpBefore(Long.MAX_VALUE)).isZero();
-
-    assertThat(search.wouldNowPass(lost.first() - 1)).as("passes the hole").isTrue();
+  /** What the status says once the archive was surveyed and searched, as a leader does. */
+  private String problemWithRetiredRows(Engine state, HoleSearch holes) throws IOException {
+    var _ = retirable(unbroken(state, null));
+    try {
+      holes.requireRetiredRows(cluster.terms(), 5);
+      health.succeeded("holes");
+    } catch (IOException e) {
+      health.failed("holes", e);
+    }
+    return health.problem();
   }
 
   private HoleSearch holes() {

@@ -1,9 +1,11 @@
 package io.tidemark.lab.statement;
 
 import io.tidemark.api.Bytes;
+import io.tidemark.api.ErrorCode;
 import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
+import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.ledger.Entry;
 import io.tidemark.ledger.Ledger;
@@ -62,6 +64,12 @@ final class IndexedLedger
 
   /** How far the archive says that it has given rows up. */
   long givenUpSeqno;
+
+  /** A transaction that the archive lacks, if not zero. */
+  long holeSeqno;
+
+  boolean isHoleGivenUp;
+  private boolean hasMetHole;
 
   private final Catalog catalog = Catalog.of(List.of(new Ledger()));
   private final Engine engine;
@@ -177,6 +185,7 @@ final class IndexedLedger
 
   Bytes query(
       Principal caller, String procedure, Object arguments, TxId version, boolean withIndex) {
+    hasMetHole = false;
     var runs = new RetiredRuns(withIndex ? folder : folder.resolve("none"));
     try (Snapshot snapshot = store.snapshotAt(version);
         var retired = new RetiredReader(new Ledger(), snapshot, runs, this, () -> nanos)) {
@@ -196,8 +205,13 @@ final class IndexedLedger
 
   @Override
   public List<TxBatch> batches(long after, long through) {
+    if (after + 1 == holeSeqno) {
+      hasMetHole = true;
+      throw new TidemarkException(ErrorCode.TOO_OLD, "the archive has a hole");
+    }
+    long end = after < holeSeqno ? Math.min(through, holeSeqno - 1) : through;
     List<TxBatch> next =
-        log.tailMap(after, false).values().stream().limit(Math.min(50, through - after)).toList();
+        log.tailMap(after, false).values().stream().limit(Math.min(50, end - after)).toList();
     archivedReads += next.size();
     nanos += archiveDelay.toNanos();
     return next;
@@ -211,7 +225,7 @@ final class IndexedLedger
 
   @Override
   public long givenUpBefore(long millis) {
-    return givenUpSeqno;
+    return hasMetHole && isHoleGivenUp ? holeSeqno : givenUpSeqno;
   }
 
   /** On disk it dates its batches, so that their rows go to the record's files. */

@@ -176,6 +176,34 @@ class ReferenceSearchTest {
         .isEqualTo(new ReferenceSearch.Page(List.of(), null, false, true));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSearchPassesOverAHoleThatWasGivenUpAndItsLastPageSaysSo(boolean withIndex) {
+    start(new MemoryEngine(), 5000);
+    var rent = new Transfer("c/1", "a/1", 7, "EUR", null, "rent");
+    TxId early = ledger.call(member("c"), Ledger.TRANSFER, rent);
+    ledger.holeSeqno = ledger.call(member("c"), Ledger.TRANSFER, rent).seqno();
+    TxId late = ledger.call(member("c"), Ledger.TRANSFER, rent);
+    TxId last = ledger.call(member("c"), Ledger.TRANSFER, rent);
+    ledger.index();
+    ledger.retireThrough(ledger.store.head());
+    ledger.index();
+    assertThatThrownBy(() -> page(AUDITOR, "rent", null, null, withIndex))
+        .hasMessageContaining("has a hole");
+
+    ledger.isHoleGivenUp = true;
+    ledger.archiveDelay = Duration.ofSeconds(2);
+    ReferenceSearch.Page page = page(AUDITOR, "rent", null, null, withIndex);
+    List<Match> found = new ArrayList<>(page.payments());
+    while (page.more()) {
+      page = page(AUDITOR, "rent", null, page.next(), withIndex);
+      found.addAll(page.payments());
+    }
+
+    assertThat(found).map(Match::txid).containsExactly(early, late, last);
+    assertThat(page.givenUp()).isTrue();
+  }
+
   @Test
   void aCursorIsRefusedIfItIsAheadOfTheNodeOrIsNone() {
     start(new MemoryEngine(), 300);
