@@ -26,6 +26,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [One jump of the term for each recovery](one-jump-for-a-recovery.md) | The first node that is ordered chooses the term, and the others take it over |
 | [Our own consensus core](own-consensus-core.md) | Raft without a library, because leases and rejoining need its insides |
 | [The rejoin rule](rejoin-rule.md) | Every start may be an old disk, so a node is confirmed before it votes |
 | [The start decision](start-decision.md) | One pure function judges the disk, and one list says what keeps a node from voting or serving |
@@ -46,6 +47,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Deleting what showed no gain](deleting-unproved-gains.md) | A speed mechanism stays only if whole nodes have shown its own gain |
 | [Speed ideas that have been tried](speed-ideas.md) | Every idea that was tried, with its gain |
 | [What other traffic costs](other-traffic.md) | Jars and `bulk` cost what the common path does, and `kv` is bound by the disk |
 | [Beats that follow the load](stretched-beats.md) | A write waits for eight others, and for up to 8 ms on a node that is short of cores |
@@ -78,7 +80,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
-| [A lone voter on a lossy link](lossy-links.md) | While losses hold up commits it gets a second copy, on another stream |
+| [A lone voter on a lossy link](lossy-links.md) | Release 0.5.0 sent it a second copy while losses held up commits. That is deleted |
 | [Routes](routes.md) | The leader sends one copy, to each neighbour in turn, and what is overdue goes again by another path |
 | [Fan-out](fan-out.md) | Two packed copies to the region that completes the majority, which relays to those beyond |
 | [Peer links](peer-links.md) | Peers agree on a version, a copy of a node is shut out, and streams carry both directions |
@@ -94,6 +96,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [How a node admits memory](admitting-memory.md) | A request reserves its worst case once, before it is parsed, and then never waits for memory |
 | [What limits an overloaded cluster](overload.md) | The leader's sequencing thread, and its host. A full node stays full through an election |
 | [Spreading an election's backlog](spreading-a-backlog.md) | For 3 s a write goes where its client waits least, and clients then drift back to even shares |
 | [Going round a slow node](going-round-slow-nodes.md) | One measure moves clients and feeds, and a leader goes by its pauses |
@@ -131,7 +134,7 @@ Within each subject, the pages that describe the present design come first.
 | [Larger write buffers, and a larger first level in a rush](write-buffer-size.md) | Buffers of 512 MiB, and what compaction costs in a steady state |
 | [400 GB on one node](four-hundred-gigabytes.md) | One node loads, restarts, audits and digests the brief's values |
 | [Files of values](value-files.md) | A large value is written once, and the history points to it |
-| [Compactions of short rows, made in Java](own-merges.md) | A node merges tables of short rows itself, through RocksDB's compaction service |
+| [Compactions of short rows, made in Java](own-merges.md) | Release 0.5.0 merged tables of short rows itself. That is deleted |
 | [The work after the commit, in short turns](even-work.md) | The drain and the flush work in short turns. Why a concurrent collection hurts |
 | [What the work after the commit costs now](engine-cost.md) | The indexer, the tree and the archive, each beside its floor |
 | [Coming back at 300 million keys](back-at-full-size.md) | Catching up, filling the caches and rebuilding the index at that size |
@@ -176,6 +179,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [The archive's reach](the-archives-reach.md) | One class says how far the log is whole, how far commits are proved, and what was given up |
 | [A bucket that is far away](distant-buckets.md) | One round of chunks is stored while the last is read back |
 | [A model test around the real restore](archive-chains.md) | Random chains of restores, moves and faults must each give the model's state or a refusal |
 | [How a rehearsal is kept apart from the real cluster](rehearsals.md) | The mark lives in the term history, and clients keep off a rehearsal |
@@ -216,6 +220,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [What a run is charged for](charging-a-run.md) | The time limit stops a loop or a block for good, and spares a sound call on a busy node |
 | [Versions of applications](application-versions.md) | The active jar is a row in the log, and indexes are checked or built by ordinary transactions before it changes |
 | [The guard](application-guard.md) | Every function of an application runs behind one guard, with a time limit |
 | [Calls that kill](calls-that-kill.md) | A node names a greedy call to its peers before it can die of it, and an application cannot exit |
@@ -231,6 +236,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [The gateway's room](gateway-room.md) | A request reserves a small reply, and a larger one takes room as it arrives or is dropped |
 | [Lists of calls, and the gateway](gateway.md) | HTTPS takes a list, and a gateway wraps the Java client in the nodes' own JSON |
 | [The client transport](front-transport.md) | gRPC and HTTPS on one port, with many requests to a message |
 | [Rights, feeds and rude clients](front-bounds.md) | Rights are read with the data, a feed is never silent, and a body is charged as it arrives |
@@ -253,6 +259,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Testing the fixes of 0.6.0](testers-of-0.6.0.md) | What independent testers found in 0.5.0 and in its fixes, and which changed tests they reviewed |
 | [The recorded check of 0.5.0](recorded-check-of-0.5.0.md) | Seven failing nodes, with lists, the gateway, references and revocations, judged against each promise |
 | [A shorter check](shorter-check.md) | The linter runs beside the tests, the start caches are trained once, and each planted bug's last seed is tried first |
 | [Cases that no design could get right](impossible-cases.md) | Nineteen listed bugs became assumptions, each with its two runs and a test |

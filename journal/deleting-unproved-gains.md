@@ -20,6 +20,26 @@ Release 0.5.0 kept every change that was meant to be faster, also where [eleven 
 A cluster whose deciding region has one voter pays a round trip for each lost packet again. In the simulator, with 80 ms to that voter and a floor of 40 ms, a majority has an entry after 123 ms at p99 where it took 66, if 1% of the messages stall.
 At 3% the median is 87 ms where it was 40.5. The nearly full link is back at 42 ms from up to 66.
 
+## What all fixes so far cost on the rig
+
+`bench rig --rate 90000 --seconds 30` ran three times in turn, on a quiet virtual AMD EPYC of 32 cores. No answer was wrong.
+`7debc7d5` has these deletions, that of [the merges in Java](own-merges.md), [the new admission of memory](admitting-memory.md), and the checks of stored fields. None was timed by itself.
+
+| | `e416c52b` | `7debc7d5` |
+| --- | --- | --- |
+| Seeds | 439483669, 804509290, 172775659 | 699252342, 259166882, 386367299 |
+| Excess p50, ms | 6.0, 4.3, 4.3 | 4.5, 4.4, 4.3 |
+| Excess p99, ms | 1,475, 14.7, 13.7 | 13.1, 12.8, 13.1 |
+| The leader, µs a transaction | 27.5, 22.4, 21.8 | 22.2, 22.1, 21.3 |
+| The follower | 33.8, 29.3, 28.7 | 29.4, 29.1, 27.5 |
+
+In the very first run the host withheld 102 s of processor time and the driver was 0.8 s late, so it shows nothing. In the others it withheld under 2 s. No cost shows.
+These runs are too short for compaction to settle, so they say nothing of the merges at the design size. The capacity was not measured.
+
+## Not deleted yet
+
+The drain's short turns, scanning in stages and the beat of eight writes showed no gain either. Each is woven into the drain, the executors or the client port, and goes with the change of how those threads hand work over, where it can be timed.
+
 ## What the deletion uncovered
 
 A scenario of the simulator failed without the early watermark. It had passed on one seed in five before, and [the fault was in the election's backlog](bugs/backlog-ends-while-an-executor-holds-it.md).
