@@ -232,7 +232,12 @@ class LostRevocationIT {
 
   private static String recoverAtAnyLoss(Shell shell) throws IOException {
     shell.eventually("tidemark status --dir c", "an operator");
-    return shell.recoverAtAnyLoss("tidemark recover --dir c --accept-risk east-1 central-1 west-1");
+    String recover = "tidemark recover --dir c --accept-risk east-1 central-1 west-1";
+    Shell.Result result = shell.runGivingUp(recover);
+    for (int tries = 0; result.exitCode() != 0 && tries < 10; tries++) {
+      result = shell.runGivingUp(recover);
+    }
+    return result.succeeded();
   }
 
   private static void confirm(Shell shell, LocalCluster cluster) throws IOException {

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -124,15 +126,23 @@ public record Shell(Path folder) {
     return run(command).succeeded();
   }
 
-  /** Runs a {@code recover}, and agrees to whichever losses and doubts its refusals name. */
+  /** Runs a {@code recover}, and agrees to the losses and doubts that it names. No other failure is repeated. */
   @CanIgnoreReturnValue
   public String recoverAtAnyLoss(String command) throws IOException {
-    Result result = runKeeping(command);
-    for (int tries = 0; result.exitCode() != 0 && tries < 10; tries++) {
+    return runGivingUp(command).succeeded();
+  }
+
+  /** Runs a recovery, and again for as long as it names a loss that it has not named before. */
+  public Result runGivingUp(String recovery) throws IOException {
+    Set<String> named = new HashSet<>();
+    for (String option = ""; ; ) {
+      Result result = runKeeping(recovery + option);
       Matcher advice = Pattern.compile(" --give-up [0-9.,]*[0-9]").matcher(result.output());
-      result = runKeeping(command + (advice.find() ? advice.group() : ""));
+      if (result.exitCode() == 0 || !advice.find() || !named.add(advice.group())) {
+        return result;
+      }
+      option = advice.group();
     }
-    return result.succeeded();
   }
 
   /** Runs a recovery, and again with {@code --keep} if it lists entries as in doubt. */
