@@ -1,0 +1,60 @@
+# Testing 0.5.0, and the fixes of 0.6.0
+
+All testers were models that had not written the code. They showed each find on unchanged programs, with a control. The machine was shared, at a load of 50 to 240 on 32 cores, so their times show little.
+[The bugs](bugs/README.md) have a page each, and [known issues](../docs/known-issues.md) has those that are open.
+
+## Release 0.5.0
+
+Three testers had up to an hour on `e416c52b`. None saw a Committed write lost under a minority of faults.
+
+| Part | Finds | What held |
+| --- | --- | --- |
+| The core | Three about wrong clocks, and a pin that a restart lost | Six records on three to seven nodes, with 1.57 million requests, 106 faults and 197,000 Invalid IDs. Rollbacks of 72,000 versions under readers and pins, in 0.7 to 3.5 ms. Real packet loss of 30%, and black holes |
+| Clients and the ledger | An import of a file that changes, a pinned query after a deployment, statements beyond 50,000 positions, and a `recover` that gave up a proved commit unasked | 88,620 calls under 30 faults. Two closes of 500,000 positions. The console in a browser. The gateway and a notary through `recover` |
+| The operator's tools | Five in `failover`, one of which lost confirmed payments after an operator's mistake | SeaweedFS with a backlog of 315 MB, though nobody counted the uploads at once. Read errors in the engine's files. Wrapped keys |
+
+### Old sightings
+
+| Sighting | Did it show? |
+| --- | --- |
+| Counters that did not match a tester's model after an overload | Yes, and it is no bug. 107 of 1,523 abandoned writes had run, and all matched once cancels had settled those |
+| No write for 231 s in that run | No. The longest gap was 2.3 s, with 15 busy loops on five cores |
+| 3,345 wrong dates under drifting clocks | Yes: [a fast monotonic clock](bugs/fast-monotonic-clock-dates-ahead.md) is the likely cause |
+| 14 pinned reads with `TOO_OLD` after wipes | No, in 797 reads through 20 wipes. [A pin that a restart lost](bugs/pin-is-lost-in-a-restart.md) could explain it |
+| A merge that turns damage into a wrong balance, which was only reasoned | [Yes,](bugs/merge-vouches-for-damage.md) in a test of the engine |
+
+## The fixes
+
+Each group of fixes then had a tester of its own, for 25 to 35 minutes. **Every one of them found a regression.** The fixes' own tests and the first scripts had all passed.
+
+| Fixes | Finds | Regressions among them | What held |
+| --- | --- | --- | --- |
+| Cursors, exports, clocks and pins | 6 | A withdrawn right came back at an old version. Pins on a stalled disk held all readers. Two nettings came as one | 29,630 pages and 326 searches under 39 faults, also in mixed clusters. 168 cursors across a restore and a `recover`. The clocks were not tried |
+| Stored fields and final failures | 9 | Getters failed sound reads and rewrites, in two ways. A blocked call never ended | A rolling upgrade under load, with going back |
+| The engine | 6 | One passing read error deleted sound history | 210,842 transactions under 25 faults and seven changes of release. An embedded store through 310 full disks and 32 kills |
+| The archive | 4 | One search hid payments from the next | Three disks replaced during an outage. A hole that 0.5.0 had left |
+| Memory, the gateway and the client | 5 | Small replies that nobody read ended a node. A resent act rewrote its audit row | None of 23,263 refused writes had taken effect. All room came back after 3,276 hang-ups |
+
+The fixes of these finds have had no tester yet.
+
+## Changed tests
+
+The same testers read every test that the fixes had changed or deleted.
+
+| Test | Verdict | Since |
+| --- | --- | --- |
+| `RelayTest` | Looser: it had lost the calm case and a narrow link with 3% of stalls. Its p99 rose from 85 to 130 ms, as second copies are gone | Both cases are back |
+| `Shell.recoverAtAnyLoss` | Looser: it repeated any failure | It repeats only after a loss that is newly named. It still does not check which |
+| `UnbrokenLogTest` | Two cases had lost their check of the archive's health | The checks are back |
+| `ValueFilesModelTest`, `MosaicTest` | They cover less of RocksDB's own files of values, which upgraded states keep | Open |
+| `ApplicationUpgradeIT` | Its check of a warning went with that warning, which is still true in the cases that are known issues | Open |
+
+All others were as strict, or went with their code.
+
+## Failed runs of the check
+
+The whole check ran on `cb4e67cb` beside eight other builds and test clusters, at a load of up to 240. `DrillsIT.chaos` and one case of `LogArchiveIT` failed, both in the same three minutes.
+In both, nodes found no lasting leader: handshakes between them timed out again and again, and a transfer took 340 ms to run. In the drill that began before its first fault. No answer was wrong.
+That points to the starved machine, but it was not proved. It does show that such a cluster keeps electing and handing over, instead of settling.
+
+`TrustIT` and `LostRevocationIT` each timed out once at a load of about 200, in steps that no change had touched. Neither was traced.
