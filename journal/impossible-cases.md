@@ -114,7 +114,7 @@ Every harmful run lies outside a minority of crashes, restarts and partitions, u
 | What happens | One run | The other run | Test |
 | --- | --- | --- | --- |
 | An index is wrong until its daily check | An extractor's input from outside its row is unchanged | That input has changed unseen | `UpgradesTest.anImpureExtractorsIndexIsStaleUntilItsNextCheck` |
-| A procedure keeps a thread, or fills one node's heap, inside one call of the JDK, in a class's initialiser or on another thread. On a virtual thread it may end a node at each resend | The call will return | It will not, and Java cannot stop it | `ApplicationLoaderTest.aStoppedRunFinishesItsCallIntoTheJdk`, `ApplicationLoaderTest.aStoppedRunsInitialisersAndOtherThreadsGoOn` |
+| A procedure keeps a thread, or fills one node's heap, inside one call of the JDK, in a class's initialiser or on another thread | The call will return | It will not, and Java cannot stop it | `ApplicationLoaderTest.aStoppedRunFinishesItsCallIntoTheJdk`, `ApplicationLoaderTest.aStoppedRunsInitialisersAndOtherThreadsGoOn` |
 
 ### Release 0.1.0
 

@@ -4,6 +4,7 @@ import com.google.protobuf.StringValue;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.host.LeadPreference;
+import io.tidemark.log.NodeId;
 import io.tidemark.log.TermHistory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.Messages;
@@ -49,11 +50,7 @@ final class Placing {
             Topic.ADDRESSES,
             StringValue.parser(),
             (_, said) -> hear(Edition.parse(said.getValue())));
-    peers
-        .introductions()
-        .exchange(
-            () -> addresses.introductionOf(config.get().self()),
-            (from, said) -> addresses.hearGreeting(from, said, isLost));
+    peers.introductions().exchange(this::introduction, this::hearIntroduction);
   }
 
   /** From now on, no edition counts that this history calls lost. */
@@ -64,6 +61,17 @@ final class Placing {
   private void hear(Edition edition) {
     if (!isLost.test(edition.written())) {
       addresses.offer(edition);
+    }
+  }
+
+  private String introduction() {
+    return addresses.introductionOf(config.get().self().machine()).map(Edition::toJson).orElse("");
+  }
+
+  private void hearIntroduction(NodeId from, String said) {
+    Edition edition = Edition.parse(said);
+    if (!isLost.test(edition.written())) {
+      addresses.hearIntroduction(from, edition);
     }
   }
 

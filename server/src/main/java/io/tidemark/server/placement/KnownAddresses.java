@@ -8,11 +8,8 @@ import io.tidemark.log.NodeId;
 import io.tidemark.log.disk.Disk;
 import io.tidemark.log.meta.MetaFile;
 import io.tidemark.server.config.NodeConfig;
-import io.tidemark.server.config.NodeConfig.Member;
-import io.tidemark.server.placement.AddressBook.Listing;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicReference;
@@ -38,21 +35,11 @@ public final class KnownAddresses {
     }
   }
 
-  /**
-   * An edition with only the listing of the machine that sends it.
-   *
-   * @param isThere whether the machine's own configuration agrees. Release 0.5.0 does not say
-   */
-  private record Introduction(TxId written, AddressBook book, boolean isThere) {}
-
   private final MetaFile<Edition> file;
   private final AtomicReference<Edition> newest;
 
   /** By name, the part of a newer edition with which a machine has introduced itself. */
   private final Map<String, Edition> introduced = new ConcurrentSkipListMap<>();
-
-  /** By name, the machines whose last greeting said that they are where the book lists them. */
-  private final Map<String, Member> asListed = new ConcurrentSkipListMap<>();
 
   private final Runnable onChange;
   private volatile boolean wasReplaced;
@@ -78,56 +65,19 @@ public final class KnownAddresses {
     for (Edition part : introduced.values()) {
       config = part.book().applyTo(config);
     }
-    return config.withAddresses(
-        config.listen(), config.members().stream().map(this::whereItIs).toList());
+    return config;
   }
 
-  /**
-   * A stand-in has a lost machine's generation, so only its own word shows that a file is older
-   * than the book. A file that differs only in the peer's address has chosen another route there.
-   */
-  private Member whereItIs(Member filed) {
-    Member said = asListed.getOrDefault(filed.name(), filed);
-    return said.generation() == filed.generation() && !said.url().equals(filed.url())
-        ? said
-        : filed;
-  }
-
-  /** What this machine says of itself in a greeting. It is empty unless the book lists it. */
-  public String introductionOf(Member self) {
-    return partOf(newest(), self.machine())
-        .map(
-            part ->
-                new Introduction(
-                    part.written(), part.book(), part.book().changes().contains(Listing.of(self))))
-        .map(introduction -> Json.write(introduction).asUtf8())
-        .orElse("");
-  }
-
-  /** Takes a machine's {@linkplain #introductionOf introduction}. It never waits for the disk. */
-  public void hearGreeting(NodeId machine, String text, Predicate<TxId> isLost) {
-    Member there = null;
-    if (!text.isEmpty()) {
-      Introduction said = Json.readKnown(Bytes.utf8(text), Introduction.class);
-      var edition = new Edition(said.written(), said.book());
-      Optional<Edition> part = partOf(edition, machine);
-      if (part.isPresent() && !isLost.test(said.written())) {
-        hearIntroduction(machine, edition);
-        there = said.isThere() ? part.get().book().changes().getFirst().toMember() : null;
-      }
-    }
-    Member before =
-        there == null ? asListed.remove(machine.name()) : asListed.put(machine.name(), there);
-    if (!Objects.equals(before, there)) {
-      onChange.run();
-    }
+  /** The newest edition with only this machine's listing, if it has one. */
+  public Optional<Edition> introductionOf(NodeId machine) {
+    return partOf(newest(), machine);
   }
 
   /**
    * Takes a machine's word for where it is, until an edition is known that is as new. Linking to it
    * brings that edition. It never waits for the disk.
    */
-  void hearIntroduction(NodeId machine, Edition said) {
+  public void hearIntroduction(NodeId machine, Edition said) {
     Edition part = partOf(said, machine).orElse(null);
     if (part != null
         && isNewer(part, introduced.getOrDefault(machine.name(), newest()))
