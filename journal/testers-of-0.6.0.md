@@ -34,8 +34,9 @@ Each group of fixes then had a tester of its own, for 25 to 35 minutes. **Every 
 | The engine | 6 | One passing read error deleted sound history | 210,842 transactions under 25 faults and seven changes of release. An embedded store through 310 full disks and 32 kills |
 | The archive | 4 | One search hid payments from the next | Three disks replaced during an outage. A hole that 0.5.0 had left |
 | Memory, the gateway and the client | 5 | Small replies that nobody read ended a node. A resent act rewrote its audit row | None of 23,263 refused writes had taken effect. All room came back after 3,276 hang-ups |
+| `recover`, `failover` and members | See below | A machine's greeting overruled a private route to it. That fix was undone | |
 
-The fixes of these finds have had no tester yet.
+The fixes of these finds have had no tester yet. Two regressions were cured by undoing a part of the fix, so its first bug is open again.
 
 ## Changed tests
 
