@@ -36,7 +36,7 @@ Each group of fixes then had a tester of its own, for 25 to 35 minutes. **Every 
 | Memory, the gateway and the client | 5 | Small replies that nobody read ended a node. A resent act rewrote its audit row | None of 23,263 refused writes had taken effect. All room came back after 3,276 hang-ups |
 | `recover`, `failover` and members | See below | A machine's greeting overruled a private route to it. That fix was undone | |
 
-The fixes of these finds have had no tester yet. Two regressions were cured by undoing a part of the fix, so its first bug is open again.
+The fixes of these finds have had no tester yet. One regression was cured by undoing a part of the fix, so its first bug is open again.
 
 ## Changed tests
 

@@ -13,11 +13,11 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -126,7 +126,10 @@ public record Shell(Path folder) {
     return run(command).succeeded();
   }
 
-  /** Runs a {@code recover}, and agrees to the losses and doubts that it names. No other failure is repeated. */
+  /**
+   * Runs a {@code recover}, and agrees to the losses and doubts that it names. No other failure is
+   * repeated.
+   */
   @CanIgnoreReturnValue
   public String recoverAtAnyLoss(String command) throws IOException {
     return runGivingUp(command).succeeded();
