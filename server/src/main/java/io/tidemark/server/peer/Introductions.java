@@ -31,6 +31,8 @@ public final class Introductions {
   }
 
   void hear(NodeId from, String introduction) {
-    listener.accept(from, introduction);
+    if (!introduction.isEmpty()) {
+      listener.accept(from, introduction);
+    }
   }
 }

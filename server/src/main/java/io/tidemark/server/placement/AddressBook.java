@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The machines that have joined and left, which a node adds to what its configuration says. For one
  * and the same machine the configuration wins, so an operator can move a node while the cluster can
- * commit nothing. *
+ * commit nothing.
  *
  * @param incarnation the cluster's when this was written. A restored one has other machines
  * @param changes the last change of each name, oldest first
