@@ -34,7 +34,7 @@ Each group of fixes then had a tester of its own, for 25 to 35 minutes. **Every 
 | The engine | 6 | One passing read error deleted sound history | 210,842 transactions under 25 faults and seven changes of release. An embedded store through 310 full disks and 32 kills |
 | The archive | 4 | One search hid payments from the next | Three disks replaced during an outage. A hole that 0.5.0 had left |
 | Memory, the gateway and the client | 5 | Small replies that nobody read ended a node. A resent act rewrote its audit row | None of 23,263 refused writes had taken effect. All room came back after 3,276 hang-ups |
-| `recover`, `failover` and members | See below | A machine's greeting overruled a private route to it. That fix was undone | |
+| `recover`, `failover` and members | 3 | A machine's greeting overruled a private route to it. That fix was undone | Four recoveries under load, three of them half done and repeated. Two forced failovers in a row, and one among nodes of both releases |
 
 The fixes of these finds have had no tester yet. One regression was cured by undoing a part of the fix, so its first bug is open again.
 
@@ -46,7 +46,9 @@ The same testers read every test that the fixes had changed or deleted.
 | --- | --- | --- |
 | `RelayTest` | Looser: it had lost the calm case and a narrow link with 3% of stalls. Its p99 rose from 85 to 130 ms, as second copies are gone | Both cases are back |
 | `Shell.recoverAtAnyLoss` | Looser: it repeated any failure | It repeats only after a loss that is newly named. It still does not check which |
-| `UnbrokenLogTest` | Two cases had lost their check of the archive's health | The checks are back |
+| `UnbrokenLogTest` | Two cases had lost their check of the archive's health | The checks are back, though they no longer cover how `LiveArchive` passes a failure on |
+| `MemberCommandTest` | One case no longer checks that a node is in `cluster.json` | Open |
+| `FailoverIT`, `LostMajorityIT`, `LostWriteIT`, `PassingReadErrorIT`, `LostRevocationIT` | They accept any `--keep`, so none would notice a needless refusal | Open |
 | `ValueFilesModelTest`, `MosaicTest` | They cover less of RocksDB's own files of values, which upgraded states keep | Open |
 | `ApplicationUpgradeIT` | Its check of a warning went with that warning, which is still true in the cases that are known issues | Open |
 
@@ -59,3 +61,6 @@ In both, nodes found no lasting leader: handshakes between them timed out again 
 That points to the starved machine, but it was not proved. It does show that such a cluster keeps electing and handing over, instead of settling.
 
 `TrustIT` and `LostRevocationIT` each timed out once at a load of about 200, in steps that no change had touched. Neither was traced.
+
+The check of `59871eb1` failed in its first cluster, where no two nodes could connect. Undoing the fix of the greetings had left one of its lines in `Introductions`, so an empty introduction was parsed as JSON.
+The undoing had been checked with unit tests alone, and none of those joins two whole nodes.

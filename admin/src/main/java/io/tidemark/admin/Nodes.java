@@ -279,6 +279,18 @@ public final class Nodes implements AutoCloseable {
                 .anyMatch(status -> status.getHasLease() || hears(status, members)));
   }
 
+  /** Whether any of these nodes goes on holding a lease, though none that passes the test leads. */
+  public boolean followAnother(Collection<String> names, Predicate<NodeStatus> isExpected) {
+    return lasts(
+        () -> {
+          Collection<NodeStatus> answers = statuses(names).values();
+          return answers.stream().anyMatch(NodeStatus::getHasLease)
+              && answers.stream()
+                  .filter(isExpected)
+                  .noneMatch(own -> own.getLeader().equals(own.getNode()));
+        });
+  }
+
   private static boolean hears(NodeStatus listener, Collection<String> members) {
     return listener.getReplicasList().stream()
         .anyMatch(member -> members.contains(member.getName()) && member.getReachable());

@@ -56,7 +56,9 @@ record StandIns(FolderOption folder, AdminOption admin, RecoveryOrders orders, D
       answers = new TreeMap<>(nodes.statuses(nodes.names()));
       answers.putAll(nodes.statuses(nodes.names()));
       moving = yetToMove(members, configs, answers.values());
-      if (!moving.isEmpty()) {
+      if (moving.isEmpty()) {
+        requireStillLost(answers.keySet(), members, nodes);
+      } else {
         requireLost(moving, answers.keySet(), nodes);
         requireMajority(hosts.keySet(), answers);
       }
@@ -108,6 +110,18 @@ record StandIns(FolderOption folder, AdminOption admin, RecoveryOrders orders, D
         nodes.isHeardFrom(names, running),
         "the running nodes still hear a leader, or one of %s, though this machine does not"
             .formatted(names));
+  }
+
+  /**
+   * A lost machine may return after the folder has stopped listing it. It answers to its stand-in's
+   * name, but lacks that one's address.
+   */
+  private static void requireStillLost(Set<String> names, List<Member> standIns, Nodes nodes) {
+    if (nodes.followAnother(names, leader -> knows(leader, standIns))) {
+      throw new IllegalStateException(
+          "the running nodes hear a leader again, and a recovery would lose what it commits."
+              + " The folder lists the stand-ins, so stop the old voters for good before you go on");
+    }
   }
 
   private static void requireMajority(Set<String> standIns, Map<String, NodeStatus> answers) {
@@ -185,7 +199,12 @@ record StandIns(FolderOption folder, AdminOption admin, RecoveryOrders orders, D
     ofLostMachines.removeIf(entry -> entry.state() == State.CURRENT);
     try (var nodes = admin.connect(cluster)) {
       Await.until(
-          named + " to run with their new files", patience, () -> allKnow(nodes, named, members));
+          named + " to run with their new files",
+          patience,
+          () -> {
+            requireStillLost(named, members, nodes);
+            return allKnow(nodes, named, members);
+          });
       // A machine that was only emptied may hold a certificate that was rotated in the folder.
       members.stream()
           .flatMap(member -> nodes.presented(member.name()).stream())
@@ -214,12 +233,13 @@ record StandIns(FolderOption folder, AdminOption admin, RecoveryOrders orders, D
   }
 
   private static boolean allKnow(Nodes nodes, Set<String> names, List<Member> members) {
-    List<String> urls = members.stream().map(member -> member.url().toString()).toList();
     var answers = nodes.statuses(names).values();
-    return answers.size() == names.size()
-        && answers.stream()
-            .map(status -> status.getReplicasList().stream().map(each -> each.getUrl()).toList())
-            .allMatch(known -> known.containsAll(urls));
+    return answers.size() == names.size() && answers.stream().allMatch(own -> knows(own, members));
+  }
+
+  private static boolean knows(NodeStatus node, List<Member> members) {
+    List<String> known = node.getReplicasList().stream().map(each -> each.getUrl()).toList();
+    return members.stream().allMatch(member -> known.contains(member.url().toString()));
   }
 
   private static RecoverRequest agreeing(RecoverRequest.Builder to, List<TxId> lost, TxId keep) {

@@ -309,6 +309,22 @@ class MemberCommandTest {
     assertThat(folder.clusterFile()).hasContent(before);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a-1", "a-2"})
+  void aRepeatedFailoverRefusesOnceTheLostVotersAreBack(String leader) throws IOException {
+    status = standby(voter("a-2")).build();
+    assertThat(printedBy(STAND_IN)).containsPattern("copy .*a-2/ to");
+    String filed = Inventory.read(folder.root()).node("a-1").url().toString();
+    Files.writeString(
+        folder.clusterFile(),
+        Files.readString(folder.clusterFile())
+            .replace(filed, "https://127.0.0.1:" + server.getPort()));
+    status = status.toBuilder().setHasLease(true).setLeader(leader).build();
+
+    assertThat(printedBy(STAND_IN)).isEmpty();
+    assertThat(errors.toString()).contains("hear a leader again");
+  }
+
   @Test
   void theStandInsMustMakeAMajorityOfTheBestLogAndMayTakeANameThatOnlyItHas() throws IOException {
     status = standby(voter("a-2"), voter("a-3")).build();

@@ -6,6 +6,7 @@ import io.tidemark.admin.Await;
 import io.tidemark.admin.ClusterFolder;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.Nodes;
+import io.tidemark.known.KnownIssue;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.cluster.Ports;
 import io.tidemark.server.config.ConfigFile;
@@ -140,6 +141,22 @@ class FailoverIT {
     shell.ok("tidemark cert confirm-revocations --dir c");
     assertThat(shell.ok("tidemark get --dir c notes k --view linearizable")).contains("second");
     shell.eventually("tidemark compare --dir c", "3 of 3");
+  }
+
+  @Test
+  @KnownIssue(
+      value = "The recovery names a node that the best log lacks",
+      failsWith = "is not among the members")
+  void aStandbyThatMissedTheAdditionOfAnotherGoesOnAllTheSame() throws Exception {
+    awaitOnDisk("b-1");
+    nodes.get("b-1").close();
+    shell.ok("tidemark member add --dir c b-2 b=127.0.0.1:" + (port + 6));
+    lose("a-1");
+    start("b-1");
+    shell.eventually("tidemark status --dir c --node b-1 --json", "\"node\":\"b-1\"");
+
+    String failover = "tidemark failover --dir c b a-1=127.0.0.1:" + (port + 9);
+    assertThat(failOver(failover, "a-1", "b-2")).contains("The voters are");
   }
 
   /** Starts the stand-ins when the command says so, and keeps whatever is in doubt. */
