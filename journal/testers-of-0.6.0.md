@@ -64,3 +64,6 @@ That points to the starved machine, but it was not proved. It does show that suc
 
 The check of `59871eb1` failed in its first cluster, where no two nodes could connect. Undoing the fix of the greetings had left one of its lines in `Introductions`, so an empty introduction was parsed as JSON.
 The undoing had been checked with unit tests alone, and none of those joins two whole nodes.
+
+The check of `36f8cd4a` failed in `ReplacedMachineIT` alone. Its set-up put a replaced machine back into the address book, which [now ignores that](bugs/old-folder-moves-a-running-voter.md) on purpose.
+It now takes the successor off the book first, which leaves the same book, and its checks are unchanged. No run of the check had reached that class since the change.

@@ -102,6 +102,9 @@ class ReplacedMachineIT {
     try (var nodes = new Nodes(() -> before)) {
       Await.until("a-2 to learn the new address", PATIENCE, () -> a2Knows(newPort, nodes));
       var lost = ConfigFile.read(folder.resolve("old/a-3/node.toml")).self();
+      var successor = ConfigFile.read(folder.resolve("new/a-3/node.toml")).self();
+      // The book ignores an earlier machine for as long as it lists a later one.
+      nodes.announce(AddressBook.Listing.removed("a-3", successor.generation()));
       nodes.announce(AddressBook.Listing.of(lost));
       Await.until("a-2 to go back to the old one", PATIENCE, () -> a2Knows(oldPort, nodes));
     }
