@@ -37,6 +37,9 @@ final class HotKeys extends Scenario {
   /** The best number is the least that reaches this part of the highest rate. */
   private static final double NEAR_HIGHEST = 0.9;
 
+  private static final List<String> WHERE_TIME_WENT =
+      List.of("wait_stages", "gates", "leader_threads", "busiest_follower_threads");
+
   private enum Stage {
     HOT_5,
     HOT_50,
@@ -205,6 +208,7 @@ final class HotKeys extends Scenario {
     double usual = without.tally().phases().getLast().bystanderWaits().millisAt(99);
     return round
         .brief(round.lastPhase())
+        .<ObjectNode>setAll(round.figures(round.lastPhase()).retain(WHERE_TIME_WENT))
         .put("other_keys_wait_p99_ms", others)
         .put("other_keys_p99_ratio", Figures.rounded(others / usual))
         .put("other_keys_excess_p99_ms", phase.bystanderExcess().millisAt(99))

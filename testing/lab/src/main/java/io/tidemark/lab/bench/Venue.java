@@ -3,6 +3,7 @@ package io.tidemark.lab.bench;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.lab.cluster.ClusterOptions;
+import io.tidemark.lab.cluster.Cores;
 import io.tidemark.lab.cluster.LocalCluster;
 import io.tidemark.lab.load.ExampleApplication;
 import io.tidemark.lab.load.Placement;
@@ -19,7 +20,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -37,6 +41,7 @@ final class Venue {
           "--round-trips",
           "--jitter-ms",
           "--loss",
+          "--node-cores",
           "--node-heap-mb",
           "--node-memory-mb",
           "--node-jvm-option");
@@ -88,6 +93,11 @@ final class Venue {
 
   @Option(names = "--loss", description = "Percent lost between its regions (${DEFAULT-VALUE}).")
   double lossPercent = 0.01;
+
+  @Option(
+      names = "--node-cores",
+      description = "Cores that each node has to itself. The driver gets the rest.")
+  private int nodeCores;
 
   @Option(names = "--node-heap-mb", description = "Each node's heap.")
   @Nullable Integer heapMegabytes;
@@ -172,6 +182,8 @@ final class Venue {
     roundTrips.values().forEach(millis -> Traffic.within("--round-trips", millis, 0, 10_000));
     Traffic.within("--jitter-ms", jitterMillis, 0, 10_000);
     Traffic.within("--loss", lossPercent, 0, 50);
+    int spareCores = Runtime.getRuntime().availableProcessors() - 1;
+    Traffic.within("--node-cores", nodeCores, 0, spareCores / Math.max(1, voters + nonVoters));
   }
 
   Reached reach(Traffic traffic, long seed) throws IOException {
@@ -220,8 +232,18 @@ final class Venue {
       options.requireRoom(traffic.accounts, traffic.detailsBytes);
     }
     arrangement.accept(options);
-    started = options.start();
+    started = nodeCores == 0 ? options.start() : startOnOwnCores(options);
     return new Reached(started.file(), started);
+  }
+
+  private LocalCluster startOnOwnCores(ClusterOptions options) throws IOException {
+    Cores all = Cores.allowed();
+    var taken = new AtomicInteger();
+    Map<String, Cores> byNode = new ConcurrentHashMap<>();
+    Function<String, Cores> next = _ -> all.part(taken.get(), taken.addAndGet(nodeCores));
+    LocalCluster cluster = options.cores(node -> byNode.computeIfAbsent(node, next)).start();
+    all.part(taken.get(), all.count()).confineThisProcess();
+    return cluster;
   }
 
   /** The cluster, if this run started it. */
