@@ -13,6 +13,7 @@ Release 0.5.0 kept every change that was meant to be faster, also where [eleven 
 | [Second copies to a lone voter](lossy-links.md) | It slowed a lossy link that is nearly full. By reading, large entries that small ones overtake also passed for lost packets | None for seven healthy nodes. Whole nodes never ran under real loss |
 | Reused arrays for proposals | One stale pointer would have corrupted a commit | A quarter of the leader's garbage, counted and never timed |
 | Telling the watermark before the next entry | It cost the leader's `core` 0.6 µs | The same median with and without |
+| [Scanning a batch in stages](runs-in-stages.md), with the prefetch of request IDs | A run's tokens and record had two sources, and the store's views had a call for it alone. Commit `df288d4f` still has it | On whole nodes, the executors' time moved by 3% either way, which is within the noise. Timed batch by batch, it saved about 0.1 µs of a follower's 21 |
 | The quick level of compression within a region | It was one more rule | Within the noise |
 
 ## What it cost
@@ -38,7 +39,7 @@ These runs are too short for compaction to settle, so they say nothing of the me
 
 ## Not deleted yet
 
-The drain's short turns, scanning in stages and the beat of eight writes showed no gain either. Each is woven into the drain, the executors or the client port, and goes with the change of how those threads hand work over, where it can be timed.
+The drain's short turns and the beat of eight writes showed no gain either. Each is woven into the drain or the client port, and goes with the change of how those threads hand work over, where it can be timed.
 
 ## What the deletion uncovered
 

@@ -1,8 +1,8 @@
 # What a follower spends on its banks, and the wait that it adds
 
 **Decided:** an executor scans a batch one stage at a time before it runs any of it. A dense stream has no beat while the node has cores to spare. The beat is fully stretched at 85% of the cores, and proposals within a region are packed at the quick level. Runs stay off the client port's thread.
-**Still holds:** yes, but only a batch of 24 or more is scanned in stages. The aim was 5.5 µs for the executors and the port together, from 8.5 to 9.5. **It was missed.**
-**Superseded by:** nothing.
+**Still holds:** yes, but for the stages. The aim was 5.5 µs for the executors and the port together, from 8.5 to 9.5. **It was missed.**
+**Superseded by:** [deleting what showed no gain](deleting-unproved-gains.md), for the stages.
 
 ## The problem
 

@@ -270,16 +270,7 @@ public final class Snapshot implements Reader, StoredReader, SettingsCache.Sourc
     return values;
   }
 
-  /**
-   * Brings into the processor's cache what will show these keys of new request IDs to be absent.
-   */
-  public void prefetchRequests(List<StoredKey> keys) {
-    prefetchSink =
-        window.prefetchAbsent(keys, baseSeqno)
-            + base.prefetchRequests(Lists.transform(keys, StoredKey::bytes));
-  }
-
-  /** The same for keys that are about to be read, of which the caches may have the values. */
+  /** Brings into the processor's cache what a read of these keys will look at. */
   public void prefetch(List<StoredKey> keys) {
     requireReadable();
     prefetchSink = window.prefetchAbsent(keys, baseSeqno);

@@ -7,7 +7,6 @@ import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
-import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.time.ReadTimer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,10 +41,10 @@ public final class Slot {
 
   /** The same, but the slot has no run if that could be appended to {@code flat}. */
   public static Slot propose(
-      Preparer preparer, Snapshot head, ScannedRequest scanned, ReadTimer reads, ByteWriter flat) {
-    var slot = new Slot(scanned.request().caller());
+      Preparer preparer, Snapshot head, Request request, ReadTimer reads, ByteWriter flat) {
+    var slot = new Slot(request.caller());
     slot.proposed =
-        preparer.proposeOwn(head, scanned, slot, reads, flat, run -> slot.run = run).result();
+        preparer.proposeOwn(head, request, slot, reads, flat, run -> slot.run = run).result();
     return slot;
   }
 

@@ -4,7 +4,6 @@ import io.tidemark.api.TidemarkException;
 import io.tidemark.replica.lead.Slot;
 import io.tidemark.store.txn.Outcome;
 import io.tidemark.store.txn.Result;
-import io.tidemark.store.txn.request.ScannedRequest;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +28,6 @@ final class Execution {
 
   final Submission write;
   final Mode mode;
-  final ScannedRequest scanned;
 
   @Nullable TidemarkException error;
   @Nullable Slot prepared;
@@ -49,7 +47,6 @@ final class Execution {
   Execution(Submission write, Mode mode) {
     this.write = write;
     this.mode = mode;
-    scanned = new ScannedRequest(write.request);
   }
 
   /** What the run will cost the leader. */

@@ -10,9 +10,7 @@ import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.txn.execute.WriteCodec;
-import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.time.ReadTimer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
@@ -43,9 +41,6 @@ public final class Runner {
 
   /** It is also handed in early once it has taken twice as long as it was meant to. */
   private static final long LONGEST_NANOS = 2 * Proposer.SPACING_NANOS;
-
-  /** Scanning a smaller batch in stages costs more than it saves (journal/runs-in-stages.md). */
-  private static final int LEAST_SCANNED_AHEAD = 24;
 
   private static final int FIRST_BUFFER_BYTES = 4096;
   private static final int RECALLED = -1;
@@ -148,9 +143,6 @@ public final class Runner {
     reads = preparer.newReadTimer();
     run.offset = flat.size();
     try {
-      if (position == 0 && batch.size() >= LEAST_SCANNED_AHEAD) {
-        scanAhead();
-      }
       execute(request(), run);
     } catch (TidemarkException refusal) {
       run.error = refusal;
@@ -195,30 +187,16 @@ public final class Runner {
         && claimed.compareAndSet(position - 1, position);
   }
 
-  /** Its time is not the first write's, whose identity would sit out turns for it. */
-  private void scanAhead() {
-    List<ScannedRequest> requests = new ArrayList<>(batch.size());
-    for (Execution run : batch) {
-      if (run.mode == Mode.EARLY || run.mode == Mode.LEADING_FLAT) {
-        requests.add(run.scanned);
-      }
-    }
-    if (requests.size() > 1) {
-      ScannedRequest.scanAhead(requests, head());
-      runStartNanos = clock.getAsLong();
-    }
-  }
-
   private void execute(Request request, Execution run) {
     if (run.mode == Mode.LEADING) {
       run.prepared = Slot.prepare(preparer, head(), request, reads);
       run.result = run.prepared.proposed;
     } else if (run.mode == Mode.LEADING_FLAT) {
-      Slot slot = Slot.propose(preparer, head(), run.scanned, reads, flat);
+      Slot slot = Slot.propose(preparer, head(), request, reads, flat);
       run.prepared = slot.run == null ? null : slot;
       run.result = slot.proposed;
     } else if (run.mode == Mode.EARLY) {
-      Prepared.Ending ending = preparer.propose(head(), run.scanned, reads, flat);
+      Prepared.Ending ending = preparer.propose(head(), request, reads, flat);
       run.duplicate = ending.duplicate();
       run.result = ending.result();
     } else {

@@ -33,11 +33,6 @@ public interface View extends AutoCloseable {
     return values;
   }
 
-  /** Loads what a {@link #get} of new request IDs' keys needs from memory. Keep the result. */
-  default long prefetchRequests(List<byte[]> keys) {
-    return 0;
-  }
-
   /** Loads what a {@link #cached} of each key needs, with the waits for memory overlapped. */
   default void prefetchCached(List<byte[]> keys) {}
 

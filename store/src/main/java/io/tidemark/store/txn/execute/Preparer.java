@@ -8,6 +8,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.VersionNotYetKnown;
+import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.json.StoredReads;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Decline;
@@ -40,7 +41,6 @@ import io.tidemark.store.txn.flat.RunHeader;
 import io.tidemark.store.txn.request.EarlierAttempt;
 import io.tidemark.store.txn.request.OldSpellings;
 import io.tidemark.store.txn.request.RequestRecord;
-import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.request.UnfinishedUpgrade;
 import io.tidemark.store.txn.time.Reach;
 import io.tidemark.store.txn.time.ReadTimer;
@@ -165,17 +165,10 @@ public final class Preparer {
    * @return an ending that has a result if the run was appended, and none if the request was
    */
   public Ending propose(Snapshot snapshot, Request request, ReadTimer reads, ByteWriter proposal) {
-    return propose(snapshot, new ScannedRequest(request), reads, proposal);
-  }
-
-  /** The same, for a request that may have been scanned with its batch. */
-  public Ending propose(
-      Snapshot snapshot, ScannedRequest scanned, ReadTimer reads, ByteWriter proposal) {
-    Request request = scanned.request();
     var attempt = new Attempt<>(this, request, request, wallMillis());
     var context =
         new TransactionContext(catalogs, options, attempt, snapshot, reads, PredictedWrites.NONE);
-    context.runOnExecutor(scanned);
+    context.runOnExecutor();
     context.readWriteSet().stopAtRanges();
     Ending ending = run(attempt, context, snapshot, reads, PredictedWrites.NONE);
     if (ending instanceof Ending.Ran && ship(attempt, context, snapshot, ending, proposal)) {
@@ -193,15 +186,15 @@ public final class Preparer {
    */
   public <T> Ending proposeOwn(
       Snapshot snapshot,
-      ScannedRequest scanned,
+      Request request,
       T token,
       ReadTimer reads,
       ByteWriter proposal,
       Consumer<Prepared<T>> unshipped) {
-    var attempt = new Attempt<>(this, scanned.request(), token, wallMillis());
+    var attempt = new Attempt<>(this, request, token, wallMillis());
     var context =
         new TransactionContext(catalogs, options, attempt, snapshot, reads, PredictedWrites.NONE);
-    context.runOnExecutor(scanned);
+    context.runOnExecutor();
     Ending ending = run(attempt, context, snapshot, reads, PredictedWrites.NONE);
     if (!(ending instanceof Ending.Ran && ship(attempt, context, snapshot, ending, proposal))) {
       unshipped.accept(prepared(attempt, context, snapshot, ending));
@@ -450,7 +443,11 @@ public final class Preparer {
     RequestRecord record = null;
     try {
       requireWriter(attempt.request);
-      record = context.scanned().recordAt(attempt.millis);
+      JsonDocument arguments =
+          attempt.request.operation() instanceof Operation.Call call
+              ? context.arguments(call)
+              : null;
+      record = RequestRecord.of(attempt.request, attempt.millis, arguments);
       ending = execute(attempt, record, context, snapshot, reads);
       context.time().requireInTime(context.finish());
     } catch (Throwable e) { // Whatever user code throws, a stack overflow too, harms only itself.
@@ -577,7 +574,7 @@ public final class Preparer {
           "procedure " + procedure.name() + " is not a query; call it");
     }
     context.begin(procedure, json, kind);
-    A arguments = Json.readArguments(context.scanned().arguments(call), procedure.arguments());
+    A arguments = Json.readArguments(context.arguments(call), procedure.arguments());
     return context.skipsBody ? null : procedure.body().run(context, arguments);
   }
 

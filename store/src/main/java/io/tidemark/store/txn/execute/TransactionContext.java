@@ -10,6 +10,7 @@ import io.tidemark.api.Principal;
 import io.tidemark.api.Row;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.api.json.JsonDocument;
 import io.tidemark.api.procedure.Application;
 import io.tidemark.api.procedure.Attempted;
 import io.tidemark.api.procedure.Bound;
@@ -41,7 +42,6 @@ import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.StoredTransaction;
 import io.tidemark.store.txn.TransactionOptions;
 import io.tidemark.store.txn.flat.KeyAccess;
-import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.time.ReadTimer;
 import io.tidemark.store.watch.RunningCall;
 import io.tidemark.store.window.StoredKey;
@@ -85,7 +85,7 @@ final class TransactionContext implements StoredTransaction {
   private @Nullable Reader rights;
   private Preparer.@Nullable RetiredRecords retiredRecords;
   private @Nullable Catalog catalog;
-  private @Nullable ScannedRequest scanned;
+  private @Nullable JsonDocument arguments;
   private @Nullable Bytes requestId;
   private @Nullable RuntimeException failure;
   private boolean isHalfDone;
@@ -132,8 +132,7 @@ final class TransactionContext implements StoredTransaction {
    * For a run at the foot of a node's executor. A procedure that is in no jar is then the program's
    * own, and has no deep recursion, so its operations need not each ask for room on the stack.
    */
-  void runOnExecutor(ScannedRequest scannedAhead) {
-    scanned = scannedAhead;
+  void runOnExecutor() {
     trustsBuiltInCode = true;
   }
 
@@ -198,11 +197,12 @@ final class TransactionContext implements StoredTransaction {
     return calls;
   }
 
-  ScannedRequest scanned() {
-    if (scanned == null) {
-      scanned = new ScannedRequest(request);
+  /** Those of the request's own call, scanned once for both its fingerprint and its binding. */
+  JsonDocument arguments(Operation.Call call) {
+    if (arguments == null) {
+      arguments = JsonDocument.scan(call.arguments().array());
     }
-    return scanned;
+    return arguments;
   }
 
   /** Found at first use, since that may read the disk and fail. */

@@ -38,13 +38,9 @@ public final class RequestRecord {
   private @Nullable EarlierAttempt earlierRead;
 
   private RequestRecord(Envelope envelope, @Nullable Request request) {
-    this(envelope, request, keyOf(envelope));
-  }
-
-  private RequestRecord(Envelope envelope, @Nullable Request request, @Nullable StoredKey key) {
     this.request = request;
     this.envelope = envelope;
-    this.key = key;
+    key = keyOf(envelope);
   }
 
   private static @Nullable StoredKey keyOf(Envelope envelope) {
@@ -75,15 +71,6 @@ public final class RequestRecord {
             : arguments == null ? Fingerprints.of(request) : Fingerprints.of(request, arguments);
     return new RequestRecord(
         new Envelope(millis, request.caller(), procedure, pack(id), fingerprint), request);
-  }
-
-  /** The record of the same request, for a run at another time. */
-  public RequestRecord at(long millis) {
-    Envelope same = envelope;
-    return new RequestRecord(
-        new Envelope(millis, same.caller(), same.procedure(), same.packedId(), same.fingerprint()),
-        request,
-        key);
   }
 
   /** Checks an ID that a client gave, and packs it. */

@@ -1,7 +1,6 @@
 package io.tidemark.lab.load;
 
 import com.google.common.collect.ImmutableMap;
-import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.ThreadMXBean;
@@ -39,7 +38,6 @@ import io.tidemark.store.txn.Result;
 import io.tidemark.store.txn.contention.Rerun;
 import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
-import io.tidemark.store.txn.request.ScannedRequest;
 import io.tidemark.store.txn.sequence.ProposedWrites;
 import io.tidemark.store.txn.sequence.Sequencer;
 import io.tidemark.store.window.Window;
@@ -72,7 +70,6 @@ import java.util.concurrent.Executors;
  */
 public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private static final int TURN = 100;
-  private static final int BATCH = 25;
   private static final int PROPOSALS_UNDER_WAY = 100;
   private static final int WATERMARK_LAG = 2_000;
   private static final int DRAIN_EVERY = 16_000;
@@ -299,12 +296,8 @@ public final class ExecutorBench implements Sequencer.Output<Optional<Order>> {
   private void ship(List<Request> requests, ByteWriter flat) {
     flat.truncate(0);
     try (Snapshot snapshot = store.snapshot()) {
-      for (List<Request> part : Lists.partition(requests, BATCH)) {
-        List<ScannedRequest> batch = part.stream().map(ScannedRequest::new).toList();
-        ScannedRequest.scanAhead(batch, snapshot);
-        for (ScannedRequest request : batch) {
-          var _ = preparer.propose(snapshot, request, preparer.newReadTimer(), flat);
-        }
+      for (Request request : requests) {
+        var _ = preparer.propose(snapshot, request, preparer.newReadTimer(), flat);
       }
     }
   }

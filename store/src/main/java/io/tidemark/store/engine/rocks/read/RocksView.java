@@ -80,11 +80,6 @@ public final class RocksView implements View {
   }
 
   @Override
-  public long prefetchRequests(List<byte[]> keys) {
-    return state.frontiers().prefetchRequests(keys);
-  }
-
-  @Override
   public Cursor scan(ScanRange range) {
     return FilteredRows.kept(
         this,

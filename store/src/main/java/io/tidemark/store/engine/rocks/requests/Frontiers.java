@@ -6,8 +6,6 @@ import static io.tidemark.store.engine.rocks.requests.FrontierTable.exceeds;
 import io.tidemark.api.Bytes;
 import io.tidemark.store.data.ByteReader;
 import io.tidemark.store.data.ByteWriter;
-import io.tidemark.store.data.Family;
-import io.tidemark.store.data.KeyHash;
 import io.tidemark.store.engine.rocks.buffer.TableWrites;
 import io.tidemark.store.engine.rocks.db.AtomicWrites;
 import io.tidemark.store.engine.rocks.db.Column;
@@ -17,7 +15,6 @@ import io.tidemark.store.engine.rocks.requests.FrontierTable.Frontier;
 import io.tidemark.store.engine.rocks.undated.UndatedFilter;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -76,21 +73,6 @@ public final class Frontiers {
       case APPEND -> table.provesAbsent(key) || appended.provesAbsent(key);
       default -> table.provesAbsent(key);
     };
-  }
-
-  /** Loads the filters' words for these request IDs, side by side. Keep the result. */
-  public long prefetchRequests(List<byte[]> keys) {
-    long[] datedHashes = new long[keys.size()];
-    long[] undatedHashes = new long[keys.size()];
-    int dated = 0;
-    for (int i = 0; i < datedHashes.length; i++) {
-      byte[] key = keys.get(i);
-      datedHashes[dated] = KeyHash.of(key);
-      undatedHashes[i - dated] = datedHashes[dated];
-      dated += key[0] == Family.DATED.code() ? 1 : 0;
-    }
-    return recentRequests.prefetch(datedHashes, dated)
-        + undated.prefetch(undatedHashes, keys.size() - dated);
   }
 
   /**

@@ -33,15 +33,6 @@ final class KeyFilter {
     prefetchSink ^= bits;
   }
 
-  /** The same for any thread, which must keep the result. */
-  long prefetch(long[] hashes, int count) {
-    long bits = 0;
-    for (int i = 0; i < count; i++) {
-      bits ^= words[wordOf(hashes[i])];
-    }
-    return bits;
-  }
-
   private int wordOf(long hash) {
     return (int) Math.unsignedMultiplyHigh(hash, words.length);
   }

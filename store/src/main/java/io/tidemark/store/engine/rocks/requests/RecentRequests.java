@@ -100,12 +100,6 @@ final class RecentRequests {
         && !now.newer.filter.mayHold(hash);
   }
 
-  /** Loads the words that {@link #provesAbsent} needs for the first of these hashes. */
-  long prefetch(long[] hashes, int count) {
-    Spans now = spans;
-    return now.older.filter.prefetch(hashes, count) + now.newer.filter.prefetch(hashes, count);
-  }
-
   private static int groupOf(byte[] key, int length) {
     int hash = 0;
     for (int i = RequestKeys.DATED_CALLER_OFFSET; i < length; i++) {
