@@ -64,6 +64,11 @@ final class HotKeys extends Scenario {
   private int contenders = 256;
 
   @Option(
+      names = "--storm-members",
+      description = "Identities that share a storm of calls or transactions (${DEFAULT-VALUE}).")
+  private int members = 9;
+
+  @Option(
       names = "--pollers",
       description = "Status calls that are repeated at once (${DEFAULT-VALUE}).")
   private int pollers = 1024;
@@ -83,6 +88,7 @@ final class HotKeys extends Scenario {
   @Override
   void validate() {
     Traffic.within("--contenders", contenders, 1, 100_000);
+    Traffic.within("--storm-members", members, 1, 1000);
     Traffic.within("--calls", calls, 0, LADDER.getLast());
     Traffic.within("--pollers", pollers, 1, 4000);
   }
@@ -131,7 +137,7 @@ final class HotKeys extends Scenario {
         CompletableFuture.runAsync(
             () -> {
               if (session.isFirst()) {
-                try (var storm = new ProcedureStorm(load, LADDER.getFirst())) {
+                try (var storm = new ProcedureStorm(load, members, LADDER.getFirst())) {
                   for (int inFlight : LADDER) {
                     storm.raiseTo(inFlight);
                     Await.sleep(third);
@@ -188,9 +194,9 @@ final class HotKeys extends Scenario {
 
   private Storm storm(Stage stage, Load load) throws IOException {
     return switch (stage) {
-      case CLIENT_TRANSACTIONS -> new RetryStorm(load, contenders);
-      case PROCEDURES -> new ProcedureStorm(load, calls);
-      case PROCEDURES_100X -> new ProcedureStorm(load, 100 * calls);
+      case CLIENT_TRANSACTIONS -> new RetryStorm(load, members, contenders);
+      case PROCEDURES -> new ProcedureStorm(load, members, calls);
+      case PROCEDURES_100X -> new ProcedureStorm(load, members, 100 * calls);
       case STATUS_POLLS -> new PollStorm(load, pollers);
       case HOT_5, HOT_50, WIDE_NETTINGS, NONE_AGAIN -> Storm.NONE;
     };

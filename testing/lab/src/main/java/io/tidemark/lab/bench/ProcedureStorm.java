@@ -25,7 +25,6 @@ import java.util.concurrent.atomic.LongAdder;
 final class ProcedureStorm implements Storm {
   static final String APPLICATION = "contest";
 
-  private static final int MEMBERS = 9;
   private static final int HOT_KEYS = 8;
   private static final int KEYS = 6_000;
   private static final Duration PATIENCE = Duration.ofMinutes(10);
@@ -42,11 +41,11 @@ final class ProcedureStorm implements Storm {
   private final LongAdder failures = new LongAdder();
   private volatile boolean stopping;
 
-  ProcedureStorm(Load load, int inFlight) {
+  ProcedureStorm(Load load, int memberCount, int inFlight) {
     this.load = load;
     sumBefore = sum();
     startNanos = System.nanoTime();
-    for (int number = 0; number < MEMBERS; number++) {
+    for (int number = 0; number < memberCount; number++) {
       int member = number;
       var room = new Semaphore(0);
       rooms.add(room);
@@ -57,8 +56,8 @@ final class ProcedureStorm implements Storm {
 
   /** Keeps this many calls in flight from now on. It must be no fewer than before. */
   void raiseTo(int inFlight) {
-    int more = Math.ceilDiv(inFlight, MEMBERS) - each;
-    each = Math.ceilDiv(inFlight, MEMBERS);
+    int more = Math.ceilDiv(inFlight, rooms.size()) - each;
+    each = Math.ceilDiv(inFlight, rooms.size());
     rooms.forEach(room -> room.release(more));
   }
 

@@ -21,6 +21,7 @@ import io.tidemark.wire.v1.Value;
 import io.tidemark.wire.v1.WriteRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -28,17 +29,18 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /**
- * One member's client transactions, which all read and raise one counter on the leader and retry at
- * once when they lose. They use bare gRPC calls, because the shipped client would back off.
+ * Members' client transactions, which all read and raise their member's one counter on the leader,
+ * and retry at once when they lose. They use bare gRPC calls, because the shipped client would back
+ * off.
  */
 final class RetryStorm implements Storm {
-  private static final Principal MEMBER = new Principal("contender", Role.MEMBER);
   private static final String TABLE = "bench.contended";
   private static final Duration DEADLINE = Duration.ofSeconds(30);
 
+  private record Member(Bytes key, Nodes nodes) {}
+
   private final Load load;
-  private final Bytes key = Bytes.utf8(MEMBER.name() + "/" + UUID.randomUUID());
-  private final Nodes nodes;
+  private final List<Member> members = new ArrayList<>();
   private final List<Thread> contenders;
   private final long startNanos = System.nanoTime();
   private final LongAdder attempts = new LongAdder();
@@ -47,11 +49,19 @@ final class RetryStorm implements Storm {
   private final LongAccumulator longestNanos = new LongAccumulator(Math::max, 0);
   private volatile boolean stopping;
 
-  RetryStorm(Load load, int count) throws IOException {
+  RetryStorm(Load load, int memberCount, int count) throws IOException {
     this.load = load;
-    nodes = new Nodes(load::cluster, load.clients().credential(MEMBER));
+    for (int number = 0; number < memberCount; number++) {
+      var member = new Principal("contender-" + number, Role.MEMBER);
+      members.add(
+          new Member(
+              Bytes.utf8(member.name() + "/" + UUID.randomUUID()),
+              new Nodes(load::cluster, load.clients().credential(member))));
+    }
     contenders =
-        IntStream.range(0, count).mapToObj(_ -> Thread.ofVirtual().start(this::contend)).toList();
+        IntStream.range(0, count)
+            .mapToObj(i -> Thread.ofVirtual().start(() -> contend(members.get(i % memberCount))))
+            .toList();
   }
 
   private static boolean isRefusal(StatusRuntimeException e) {
@@ -59,11 +69,11 @@ final class RetryStorm implements Storm {
     return failure != null && !failure.getOutcomeUnknown();
   }
 
-  private void contend() {
+  private void contend(Member member) {
     long since = System.nanoTime();
     while (!stopping) {
       attempts.increment();
-      boolean won = attempt();
+      boolean won = attempt(member.nodes(), member.key());
       longestNanos.accumulate(System.nanoTime() - since);
       if (won) {
         commits.increment();
@@ -72,7 +82,7 @@ final class RetryStorm implements Storm {
     }
   }
 
-  private boolean attempt() {
+  private boolean attempt(Nodes nodes, Bytes key) {
     TidemarkBlockingStub leader = nodes.stub(load.watch().leader(), DEADLINE);
     Value seen;
     try {
@@ -109,15 +119,10 @@ final class RetryStorm implements Storm {
   public void finish(ObjectNode figures) {
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     close();
-    long counter =
-        load.admin()
-            .get(TABLE, key, View.LINEARIZABLE)
-            .value()
-            .map(row -> row.value().asLong())
-            .orElse(0L);
+    long counter = members.stream().mapToLong(this::counterOf).sum();
     if (counter < commits.sum() || counter > commits.sum() + inDoubt.sum()) {
       load.violations()
-          .add("a counter that was raised %s times reads %d".formatted(commits, counter));
+          .add("counters that were raised %s times read %d".formatted(commits, counter));
     }
     figures
         .put("storm_attempts_per_s", Math.round(attempts.sum() / seconds))
@@ -125,10 +130,18 @@ final class RetryStorm implements Storm {
         .put("storm_longest_wait_ms", longestNanos.get() / 1_000_000);
   }
 
+  private long counterOf(Member member) {
+    return load.admin()
+        .get(TABLE, member.key(), View.LINEARIZABLE)
+        .value()
+        .map(row -> row.value().asLong())
+        .orElse(0L);
+  }
+
   @Override
   public void close() {
     stopping = true;
     contenders.forEach(Uninterruptibles::joinUninterruptibly);
-    nodes.close();
+    members.forEach(member -> member.nodes().close());
   }
 }

@@ -182,8 +182,8 @@ final class Venue {
     roundTrips.values().forEach(millis -> Traffic.within("--round-trips", millis, 0, 10_000));
     Traffic.within("--jitter-ms", jitterMillis, 0, 10_000);
     Traffic.within("--loss", lossPercent, 0, 50);
-    int spareCores = Runtime.getRuntime().availableProcessors() - 1;
-    Traffic.within("--node-cores", nodeCores, 0, spareCores / Math.max(1, voters + nonVoters));
+    int most = (Runtime.getRuntime().availableProcessors() - 1) / Math.max(1, voters + nonVoters);
+    Traffic.within("--node-cores", nodeCores, 0, most);
   }
 
   Reached reach(Traffic traffic, long seed) throws IOException {
