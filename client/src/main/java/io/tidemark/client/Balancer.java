@@ -437,7 +437,9 @@ final class Balancer implements AnswerTimes.Choice {
       return null;
     }
     used = true;
-    return home != null && isUnshunned(home) && route.avoid().isEmpty() ? home : nearby(route);
+    return home != null && isUnshunned(home) && !route.avoid().contains(home.name())
+        ? home
+        : nearby(route);
   }
 
   /** Unlike the home, this may be a node that is cut off, which still has committed data. */

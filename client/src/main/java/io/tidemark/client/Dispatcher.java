@@ -142,11 +142,6 @@ final class Dispatcher {
     return scheduler.feedSeats();
   }
 
-  /** Has the client think again about its nodes, though it has nothing to send. */
-  void reconsider() {
-    scheduleDrain();
-  }
-
   KeptHeads heads() {
     return keeper.kept();
   }

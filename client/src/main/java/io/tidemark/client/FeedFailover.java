@@ -41,8 +41,6 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
   /** And for this long if another has refused it, which is likely to be the one preferred. */
   private static final long STAY_AFTER_REFUSAL_NANOS = Duration.ofSeconds(30).toNanos();
 
-  private static final long RECONSIDER_NANOS = Duration.ofSeconds(1).toNanos();
-
   private record Source(String node, Channel channel, FeedHeads heads, List<String> allNodes) {}
 
   private final Dispatcher dispatcher;
@@ -55,7 +53,6 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
   /** Completes when the feed leaves its node, or should. */
   private CompletableFuture<Void> seat = new CompletableFuture<>();
 
-  private long reconsideredAtNanos = System.nanoTime();
   private String node = "";
   private long openedAtNanos;
   private long retryAtNanos = System.nanoTime();
@@ -121,10 +118,6 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
   private List<P> read(long deadlineNanos) throws InterruptedException {
     if (dispatcher.isClosed()) {
       throw TidemarkException.unavailable("the client is closed");
-    }
-    if (System.nanoTime() - reconsideredAtNanos > RECONSIDER_NANOS) {
-      reconsideredAtNanos = System.nanoTime();
-      dispatcher.reconsider();
     }
     if (stream != null && seat.isDone()) {
       close(); // Pages that it has gathered are fetched again, as the position has not passed them.

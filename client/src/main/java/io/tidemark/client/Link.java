@@ -228,6 +228,11 @@ final class Link implements Environment.Listener {
     return leaderlessSinceNanos;
   }
 
+  /** When a byte last came, or else when an answer was first expected since. */
+  long quietSinceNanos() {
+    return quietSinceNanos;
+  }
+
   /** The shortest seen; zero until the first pong. */
   long roundTripNanos() {
     return roundTripNanos;

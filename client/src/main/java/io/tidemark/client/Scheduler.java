@@ -57,6 +57,7 @@ final class Scheduler implements Link.Owner {
   private final Retries retries;
   private final Backlog writes = new Backlog();
   private final Consumer<Operation<?>> enqueue = this::enqueue;
+  private final Consumer<Link> suspect = this::suspect;
 
   /** All but writes. They need no credit, so they never wait behind the writes. */
   private final List<Operation<?>> others = new ArrayList<>();
@@ -123,6 +124,7 @@ final class Scheduler implements Link.Owner {
     if (closed) {
       return;
     }
+    balancer.feedSeats.forEachQuiet(suspect);
     for (int i = 0; i < inUse.size(); i++) {
       inUse.get(i).watch();
     }
@@ -247,10 +249,14 @@ final class Scheduler implements Link.Owner {
   public void fellSilent(Link silent) {
     for (Link link : nodes.links()) {
       if (link.isUsable() && link.region().equals(silent.region())) {
-        link.suspect();
-        use(link);
+        suspect(link);
       }
     }
+  }
+
+  private void suspect(Link link) {
+    link.suspect();
+    use(link);
   }
 
   @Override

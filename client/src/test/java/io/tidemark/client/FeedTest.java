@@ -18,6 +18,7 @@ import io.tidemark.wire.v1.Version;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -101,6 +102,38 @@ class FeedTest extends ClientFixture {
       while (feed.pollTransactions(Duration.ofMillis(20)).isEmpty()) {
         clock.pass(Duration.ofMillis(100));
         firstPages.join().onNext(FeedPage.newBuilder().setThrough(Wire.version(handedOn)).build());
+      }
+      assertThat(feed.position()).isEqualTo(LATER);
+    }
+  }
+
+  @Test
+  void aFeedLeavesASilentNodeBeforeOthersHaveDroppedItsPlaceThoughItsClientSendsNothing()
+      throws InterruptedException {
+    TxId handedOn = new TxId(1, 7);
+    var left = new CountDownLatch(1);
+    var stuck = new CompletableFuture<StreamObserver<FeedPage>>();
+    n3.feed =
+        pages -> {
+          ((ServerCallStreamObserver<FeedPage>) pages).setOnCancelHandler(left::countDown);
+          pages.onNext(pageOf(handedOn));
+          stuck.complete(pages);
+        };
+    List.of(n1, n2).forEach(node -> node.feed = pages -> pages.onNext(pageOf(LATER)));
+    connect(allNodes());
+
+    try (Feed feed = client.feed(START, List.of())) {
+      assertThat(feed.pollTransactions(Duration.ofMinutes(1))).hasSize(1);
+      clock.pass(Duration.ofSeconds(5));
+      assertThat(feed.pollTransactions(Duration.ZERO)).isEmpty();
+      assertThat(left.getCount()).as("a node that answers pings keeps the feed").isOne();
+
+      n3.silent = true;
+      clock.pass(Duration.ofSeconds(1));
+
+      // These pages keep the stream's own limit, which goes by real time, from moving the feed.
+      while (feed.pollTransactions(Duration.ofMillis(20)).isEmpty()) {
+        stuck.join().onNext(FeedPage.newBuilder().setThrough(Wire.version(handedOn)).build());
       }
       assertThat(feed.position()).isEqualTo(LATER);
     }
