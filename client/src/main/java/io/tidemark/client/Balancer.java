@@ -70,7 +70,6 @@ final class Balancer implements AnswerTimes.Choice {
   private final Predicate<Link> inTouch = this::isInTouch;
   private final Predicate<Link> unshunned = this::isUnshunned;
   private final Predicate<Link> follower = this::isFollower;
-  private final Predicate<Link> settledLeader = this::isSettledLeader;
   private final Predicate<Link> inRegion = this::isInRegion;
 
   /** The nodes that are as good as each other but for their speed. */
@@ -123,7 +122,7 @@ final class Balancer implements AnswerTimes.Choice {
     this.lateness = lateness;
     this.random = random;
     times = new AnswerTimes(nodes, alarm, lateness, random, this);
-    feedSeats = new FeedSeats(alarm, times);
+    feedSeats = new FeedSeats(nodes, alarm, times, this::isFit, this::rank);
   }
 
   /** Chooses the home anew. Call it whenever a link has changed, before asking for one. */
@@ -197,9 +196,12 @@ final class Balancer implements AnswerTimes.Choice {
   }
 
   private Link highestRanked() {
-    ToLongFunction<Link> rank =
-        link -> new SplittableRandom((long) lot + link.name().hashCode()).nextLong();
-    return Collections.max(best, Comparator.comparing(this::isFollower).thenComparingLong(rank));
+    return Collections.max(
+        best, Comparator.comparing(this::isFollower).thenComparingLong(this::rank));
+  }
+
+  private long rank(Link link) {
+    return new SplittableRandom((long) lot + link.name().hashCode()).nextLong();
   }
 
   /** The home stays a choice, as only a look tells whether it is better to leave it. */
@@ -288,7 +290,7 @@ final class Balancer implements AnswerTimes.Choice {
       spreadAtNanos = -BACKLOG_NANOS;
       used = true;
     }
-    feedSeats.follow(home, settledLeader);
+    feedSeats.follow(home);
     return quicker != null;
   }
 
@@ -437,8 +439,9 @@ final class Balancer implements AnswerTimes.Choice {
       return null;
     }
     used = true;
-    return home != null && isUnshunned(home) && !route.avoid().contains(home.name())
-        ? home
+    Link usual = home != null && route.kind() == Route.Kind.FEED ? feedSeats.placeFor(home) : home;
+    return usual != null && isUnshunned(usual) && !route.avoid().contains(usual.name())
+        ? usual
         : nearby(route);
   }
 
@@ -566,10 +569,6 @@ final class Balancer implements AnswerTimes.Choice {
 
   private boolean isFollower(Link link) {
     return !link.name().equals(nodes.leader());
-  }
-
-  private boolean isSettledLeader(Link link) {
-    return !isFollower(link) && !isCatchingUp();
   }
 
   private boolean isInRegion(Link link) {

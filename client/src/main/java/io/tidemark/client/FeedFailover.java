@@ -198,7 +198,7 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
       source =
           dispatcher.submit(
               new Query<Source>(
-                  Route.avoiding(refusals.keySet()),
+                  Route.ofFeed(refusals.keySet()),
                   Request.newBuilder().setStatus(StatusRequest.getDefaultInstance()),
                   (reply, link) -> {
                     link.exchange().heads.requirePassed();
@@ -208,12 +208,7 @@ final class FeedFailover<P extends Message, C> implements AutoCloseable {
                         link.channel(),
                         new FeedHeads(dispatcher, link),
                         dispatcher.nodeNames());
-                  }) {
-                @Override
-                boolean opensAFeed() {
-                  return true;
-                }
-              });
+                  }));
     }
     CompletableFuture<Source> search = source;
     try {

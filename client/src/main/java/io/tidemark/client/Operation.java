@@ -110,9 +110,4 @@ abstract class Operation<T> {
   boolean readsUnderALease() {
     return false;
   }
-
-  /** Whether the node that answers it is then trusted with a feed. */
-  boolean opensAFeed() {
-    return false;
-  }
 }

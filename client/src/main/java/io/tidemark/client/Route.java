@@ -19,6 +19,8 @@ record Route(Kind kind, String node, Set<String> avoid) {
     /** To the leader while it can be reached, and otherwise nearby. */
     LEADER,
     NEARBY,
+    /** To where {@link FeedSeats} places a feed, and otherwise nearby. */
+    FEED,
     ONLY
   }
 
@@ -29,6 +31,10 @@ record Route(Kind kind, String node, Set<String> avoid) {
 
   static Route avoiding(Set<String> nodes) {
     return new Route(Kind.NEARBY, "", Set.copyOf(nodes));
+  }
+
+  static Route ofFeed(Set<String> avoided) {
+    return new Route(Kind.FEED, "", Set.copyOf(avoided));
   }
 
   static Route only(String node) {

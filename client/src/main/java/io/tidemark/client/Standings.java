@@ -126,7 +126,7 @@ final class Standings {
     boolean needsNoSecondWord =
         runsTheCluster
             ? !reply.hasWrite() && !operation.readsUnderALease()
-            : reply.hasStatus() && !operation.opensAFeed();
+            : reply.hasStatus() && operation.route.kind() != Route.Kind.FEED;
     if (needsNoSecondWord) {
       return;
     }

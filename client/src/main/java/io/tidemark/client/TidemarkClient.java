@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Futures complete on a network thread, so their callbacks must not block.
  */
 public final class TidemarkClient implements AutoCloseable {
-  private final Dispatcher dispatcher;
+  final Dispatcher dispatcher;
   private final @Nullable Transport ownTransport;
   private final Reads reads;
 
