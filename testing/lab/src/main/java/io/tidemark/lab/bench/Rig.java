@@ -3,6 +3,7 @@ package io.tidemark.lab.bench;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidemark.lab.bench.RigSteps.Step;
 import io.tidemark.lab.bench.rig.Layout;
+import io.tidemark.lab.bench.rig.Noise;
 import io.tidemark.lab.bench.rig.Seating;
 import io.tidemark.lab.bench.rig.Staircase;
 import io.tidemark.lab.cluster.ClusterFile;
@@ -39,7 +40,7 @@ final class Rig extends Scenario {
   private static final int MOST_CONFIRMATIONS = 4;
   private static final double CONFIRMATION_STRIDE = 0.94;
 
-  @Option(names = "--cores", description = "For each of the two nodes (${DEFAULT-VALUE}).")
+  @Option(names = "--cores", description = "For each of the two nodes (5, or 7 with --noisy).")
   private int cores = 5;
 
   @Option(names = "--from", description = "The first rate of the search (${DEFAULT-VALUE}).")
@@ -56,6 +57,11 @@ final class Rig extends Scenario {
 
   @Option(names = "--overload", description = "At the end, offer 1.5 times the capacity or --rate.")
   private boolean overload;
+
+  @Option(
+      names = "--noisy",
+      description = "Stall cores and links as the hosts of virtual machines do. It needs root.")
+  private boolean noisy;
 
   private final List<Step> played = new ArrayList<>();
   private boolean searches;
@@ -78,6 +84,9 @@ final class Rig extends Scenario {
     if (!searches && (given.test("--from") || given.test("--step-seconds"))) {
       throw new IllegalArgumentException("--from and --step-seconds are for a search, not --rate");
     }
+    if (noisy && !given.test("--cores")) {
+      cores = Noise.CORES;
+    }
     if (searches) {
       // Some shapes hold far less than the reference.
       rate = vary && !given.test("--from") ? from / 3 : from;
@@ -96,6 +105,11 @@ final class Rig extends Scenario {
     Traffic.within("--confirm", confirmSeconds, 0, 14_400);
     Layout layout = Layout.of(Cores.allowed(), cores);
     venue.arrangement = options -> options.cores(layout::coresOf).inMemoryBut(Layout.FOLLOWER);
+    if (noisy) {
+      // So that a machine which does not allow it is refused before any node starts.
+      Noise.stallCores(layout).close();
+      venue.arrangement = venue.arrangement.andThen(Noise::slowLinks);
+    }
   }
 
   @Override
@@ -122,15 +136,17 @@ final class Rig extends Scenario {
     var seating = new Seating(session.load().placement().seats());
     double share = session.load().shared().population().share(seating.measuredBanks());
     session.summary().put("cores", cores).put("follower_share", Figures.rounded(share));
+    session.summary().put("noisy", noisy);
     session.meter().describeOnly(Layout.FOLLOWER);
     session.load().watch().slowTo(STATUS_PERIOD);
     layout.rest().confineThisProcess();
-    try {
+    try (var _ = noisy ? Noise.stallCores(layout) : null) {
       LocalCluster cluster = venue.local().orElseThrow();
-      if (layout.links().count() > 0) {
+      // Links that sleep on stalled cores stand for the tunnels at both ends of a real one.
+      if (layout.links().count() > 0 && !noisy) {
         cluster.network().dedicate(layout.links());
       }
-      measure(session, new RigSteps(session, cluster, layout, seating));
+      measure(session, new RigSteps(session, cluster, layout, seating, noisy));
     } finally {
       all.confineThisProcess();
     }

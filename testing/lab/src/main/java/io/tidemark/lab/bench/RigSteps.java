@@ -44,6 +44,7 @@ final class RigSteps {
   private final LocalCluster cluster;
   private final Layout layout;
   private final Seating seating;
+  private final boolean noisy;
 
   /** A played rate. Its figures are those of the round's last phase. */
   record Step(Round round, ObjectNode figures) {
@@ -60,11 +61,12 @@ final class RigSteps {
     }
   }
 
-  RigSteps(Session session, LocalCluster cluster, Layout layout, Seating seating) {
+  RigSteps(Session session, LocalCluster cluster, Layout layout, Seating seating, boolean noisy) {
     this.session = session;
     this.cluster = cluster;
     this.layout = layout;
     this.seating = seating;
+    this.noisy = noisy;
   }
 
   /** Climbs to a rate, and says whether the nodes kept up. */
@@ -189,11 +191,15 @@ final class RigSteps {
         attendant::count);
   }
 
-  /** The excess is that of the measured follower's banks: the others' clumps are not real. */
+  /**
+   * The excess is that of the measured follower's banks, as the others' clumps are not real. With
+   * noise it is that of all banks, since only this follower has a busy host.
+   */
   private ObjectNode describe(Round round) {
     PhaseTally phase = round.tally().phases().getLast();
     Waits own = phase.excessOf(seating::isMeasured);
     Waits others = phase.excessOf(bank -> !seating.isMeasured(bank));
+    Waits shown = noisy ? phase.excessOf(_ -> true) : own;
     ObjectNode all = round.figures(round.lastPhase());
     ObjectNode figures =
         all.deepCopy()
@@ -210,9 +216,11 @@ final class RigSteps {
                 "wait_stages",
                 "data_disk_mb",
                 "limited_by")
-            .put("excess_p50_ms", own.millisAt(50))
-            .put("excess_p99_ms", own.millisAt(99))
-            .put("excess_p999_ms", own.millisAt(99.9))
+            .put("excess_p50_ms", shown.millisAt(50))
+            .put("excess_p99_ms", shown.millisAt(99))
+            .put("excess_p999_ms", shown.millisAt(99.9))
+            .put("follower_excess_p50_ms", own.millisAt(50))
+            .put("follower_excess_p99_ms", own.millisAt(99))
             .put("stand_in_excess_p50_ms", others.millisAt(50))
             .put("stand_in_excess_p99_ms", others.millisAt(99))
             .put("leader_changes", round.leaderChanges());

@@ -15,7 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,8 @@ public final class ClusterOptions {
   boolean announce = true;
   boolean faultyDisks;
   boolean directWithinRegions;
+  Duration withinRegions = Duration.ZERO;
+  final Map<String, Duration> tunnelWaits = new HashMap<>();
   long seed = System.nanoTime();
   Duration lease = ConsensusSettings.chosenLease();
   long heapBytes = 3L << 30;
@@ -117,6 +121,21 @@ public final class ClusterOptions {
   @CanIgnoreReturnValue
   public ClusterOptions directWithinRegions() {
     directWithinRegions = true;
+    return this;
+  }
+
+  /** The round trip inside a region, between nodes and from clients. No floor counts it. */
+  @CanIgnoreReturnValue
+  public ClusterOptions withinRegions(Duration roundTrip) {
+    withinRegions = roundTrip;
+    directWithinRegions = false;
+    return this;
+  }
+
+  /** Has all that crosses an emulated link to or from this node wait so long on average. */
+  @CanIgnoreReturnValue
+  public ClusterOptions slowTunnel(String node, Duration meanWait) {
+    tunnelWaits.put(node, meanWait);
     return this;
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.lab.cluster;
 import io.tidemark.lab.link.Conditions;
 import io.tidemark.lab.link.Link;
 import io.tidemark.lab.link.LinkEmulator;
+import io.tidemark.lab.link.Tunnel;
 import io.tidemark.server.config.Address;
 import java.net.URI;
 import java.time.Duration;
@@ -15,8 +16,8 @@ import java.util.function.UnaryOperator;
 
 /**
  * The emulated links of a local cluster. Each node reaches each other node through a proxy of its
- * own, so that any direction can fail alone. Clients cross a link only between regions, and the
- * faults here leave them alone. Faults add up until {@link #heal}.
+ * own, so that any direction can fail alone. Clients cross a link only where it delays them, and
+ * the faults here leave them alone. Faults add up until {@link #heal}.
  */
 public final class Network implements AutoCloseable {
   private record Direction(String from, String to) {}
@@ -104,14 +105,16 @@ public final class Network implements AutoCloseable {
         : proxy(emulator, new Route(from, target), link(from, to.name()), link(to.name(), from));
   }
 
-  /** What the clients of each other region dial to reach {@code to}. */
+  /** What the clients of each region dial to reach {@code to}, if a link lies between. */
   synchronized Map<String, URI> clientUrls(Machine to) {
     var urls = new TreeMap<String, URI>();
     for (String region : options.regions) {
-      if (!region.equals(to.region())) {
+      if (!region.equals(to.region()) || options.withinRegions.isPositive()) {
         Conditions usual = usual(region, to.region());
         var route = new Route(region, to.listen().client());
-        urls.put(region, proxy(clientEmulator, route, new Link(usual), new Link(usual)).httpsUrl());
+        var out = new Link(usual, tunnel(region, to.name()));
+        var back = new Link(usual, tunnel(to.name(), region));
+        urls.put(region, proxy(clientEmulator, route, out, back).httpsUrl());
       }
     }
     return urls;
@@ -128,12 +131,21 @@ public final class Network implements AutoCloseable {
 
   private Link link(String from, String to) {
     return peerLinks.computeIfAbsent(
-        new Direction(from, to), _ -> new Link(usual(region(from), region(to))));
+        new Direction(from, to), _ -> new Link(usual(region(from), region(to)), tunnel(from, to)));
+  }
+
+  /** All links into one node share their tunnel, and so do all out of it. */
+  private Tunnel tunnel(String from, String to) {
+    Duration sending = options.tunnelWaits.get(from);
+    return sending != null
+        ? new Tunnel(options.seed, sending)
+        : new Tunnel(
+            options.seed + Long.MIN_VALUE, options.tunnelWaits.getOrDefault(to, Duration.ZERO));
   }
 
   private Conditions usual(String from, String to) {
     return from.equals(to)
-        ? Conditions.PERFECT
+        ? Conditions.ofRoundTrip(options.withinRegions, Duration.ZERO)
         : Conditions.ofRoundTrip(options.roundTrips.between(from, to), options.jitter)
             .withLoss(options.loss);
   }

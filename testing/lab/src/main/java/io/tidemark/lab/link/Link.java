@@ -9,10 +9,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Link {
   private final Set<Pipe> pipes = ConcurrentHashMap.newKeySet();
   private final AtomicInteger throttledPipes = new AtomicInteger();
+  private final Tunnel tunnel;
   private volatile Conditions conditions;
 
   public Link(Conditions conditions) {
+    this(conditions, Tunnel.OPEN);
+  }
+
+  public Link(Conditions conditions, Tunnel tunnel) {
     this.conditions = conditions;
+    this.tunnel = tunnel;
   }
 
   public Conditions conditions() {
@@ -25,6 +31,10 @@ public final class Link {
       conditions = next;
       pipes.stream().map(Pipe::reconsider).toList().forEach(Future::awaitUninterruptibly);
     }
+  }
+
+  Tunnel tunnel() {
+    return tunnel;
   }
 
   void attach(Pipe pipe) {

@@ -48,7 +48,7 @@ final class Pipe {
       return;
     }
     long transitNanos = link.conditions().transitNanos(bytes.readableBytes(), random);
-    chunks.add(new Chunk(bytes, System.nanoTime() + transitNanos));
+    chunks.add(new Chunk(bytes, link.tunnel().passesAt(System.nanoTime() + transitNanos)));
     queuedBytes += bytes.readableBytes();
     if (queuedBytes >= MAX_BYTES) {
       from.config().setAutoRead(false);
