@@ -7,15 +7,19 @@ import java.time.Duration;
 
 /**
  * How much of the committed log one follower may be sent. It earns every byte that is newly written
- * and a margin on top, so it always gains on the leader and never floods its links. A leader that
- * writes little has more to spare, so there is also a least rate.
+ * and a margin on top, so it always gains on the leader. While commits are on time, the links have
+ * room, and it earns several times as much. A leader that writes little has more to spare, so there
+ * is also a least rate.
  */
 final class CatchUpLimit {
   private static final int LEAST_RATE_IN_MARGINS = 3;
 
+  /** So a follower needs at most a quarter of the time that it was away. */
+  private static final int EARNED_FOR_A_TIMELY_BYTE = 5;
+
   private final Pacer atMargin;
   private final Pacer atLeastRate;
-  private long writtenBytes;
+  private long earnedBytes;
 
   CatchUpLimit(ConsensusSettings settings, Timing timing) {
     double margin = settings.inFlightBytes() * 1e9 / timing.patience();
@@ -25,10 +29,15 @@ final class CatchUpLimit {
     atLeastRate = new Pacer(LEAST_RATE_IN_MARGINS * margin, settings.messageBytes(), mostDebt);
   }
 
-  /** Whether a message may go now, given the bytes written in this term so far. */
-  boolean allows(long written, long now) {
-    long earned = written - writtenBytes;
-    writtenBytes = written;
+  /** What every follower earns when so much is newly written. */
+  static long earnedBy(long writtenBytes, boolean areCommitsOnTime) {
+    return areCommitsOnTime ? EARNED_FOR_A_TIMELY_BYTE * writtenBytes : writtenBytes;
+  }
+
+  /** Whether a message may go now, given the bytes earned in this term so far. */
+  boolean allows(long earnedInAll, long now) {
+    long earned = earnedInAll - earnedBytes;
+    earnedBytes = earnedInAll;
     return atMargin.delayNanos(-earned, now) == 0 || atLeastRate.delayNanos(0, now) == 0;
   }
 

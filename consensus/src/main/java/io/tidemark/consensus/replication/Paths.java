@@ -6,11 +6,14 @@ import io.tidemark.consensus.contact.Contact;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Route;
+import io.tidemark.consensus.message.Route.Hop;
 import io.tidemark.consensus.replication.Inflights.Flight;
 import io.tidemark.consensus.replication.Routes.Part;
 import io.tidemark.consensus.replication.Routes.Recipient;
 import io.tidemark.log.LogEntry;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +67,23 @@ final class Paths {
   /** The same for followers that no commit waits for, so that no region needs a second copy. */
   Route thriftilyTo(List<Progress> recipients, List<LogEntry> entries, long now) {
     return plan(recipients, entries, 0, now);
+  }
+
+  /**
+   * The route to neighbours that catch up together. One passes the message on even if all have been
+   * late, since further copies would only make a full link later still.
+   */
+  Route byOneOf(List<Progress> neighbours) {
+    Progress head =
+        Collections.min(neighbours, Comparator.comparingLong(each -> each.inflights().overdueAt()));
+    var hops = new ArrayList<>(List.of(new Hop(routes.leader(), head.name())));
+    for (Progress other : neighbours) {
+      if (!other.equals(head)) {
+        boolean isDirect = other.fallback().part() == Part.DIRECT;
+        hops.add(new Hop(isDirect ? routes.leader() : head.name(), other.name()));
+      }
+    }
+    return new Route(hops);
   }
 
   private Route plan(List<Progress> recipients, List<LogEntry> entries, int quorum, long now) {
@@ -134,7 +154,7 @@ final class Paths {
   }
 
   /** Whether it has answered heartbeats lately. Nothing is sent again to one that has not. */
-  private boolean answers(Progress follower, long now) {
+  boolean answers(Progress follower, long now) {
     return now - follower.inflights().round() < timing.heartbeat() + timeout(follower);
   }
 

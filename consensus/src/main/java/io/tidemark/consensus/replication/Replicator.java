@@ -1,11 +1,13 @@
 package io.tidemark.consensus.replication;
 
+import io.tidemark.consensus.contact.LagTimer;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Host;
 import io.tidemark.consensus.host.Timing;
 import io.tidemark.consensus.message.Message.Ack;
 import io.tidemark.consensus.message.Message.Append;
 import io.tidemark.consensus.message.Route;
+import io.tidemark.consensus.replication.Convoys.Convoy;
 import io.tidemark.consensus.replication.Inflights.Flight;
 import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
@@ -18,7 +20,8 @@ import java.util.TreeMap;
 
 /**
  * Ships a leader's entries without waiting for acknowledgements. Followers that are at the same
- * place share one message; one that has fallen out of memory is served from disk, by itself.
+ * place share one message. Those that have fallen out of memory are served from disk, and {@link
+ * Convoys} keeps neighbours among them at the same place.
  *
  * <p>{@link Paths} says how each message travels, and which are overdue and must go again.
  *
@@ -44,6 +47,8 @@ public final class Replicator {
   private final Followers followers;
   private final Paths paths;
   private final Cadence cadence;
+  private final Convoys convoys;
+  private final LagTimer commitLag;
 
   /** The followers that no commit waits for may be sent the log through this entry. */
   private long batchedThrough;
@@ -51,6 +56,7 @@ public final class Replicator {
   private long batchedAt = Timing.NEVER;
   private long newestSent;
   private long writtenBytes;
+  private long earnedBytes;
   private long committed;
   private long committedAt = Timing.NEVER;
 
@@ -69,6 +75,8 @@ public final class Replicator {
     this.followers = followers;
     paths = new Paths(settings, followers);
     cadence = new Cadence(timing);
+    convoys = new Convoys(timing, followers, paths, reads);
+    commitLag = new LagTimer(timing.lazyAck());
   }
 
   public long entrySpacingNanos() {
@@ -92,6 +100,7 @@ public final class Replicator {
     if (paths.haveStraightCopiesFailed()) {
       cadence.sparePackets(now);
     }
+    commitLag.update(committed, log.last().seqno(), now);
     boolean split = cadence.isSplit(now);
     if (!split || now - batchedAt >= Cadence.LONGEST_SPACING_NANOS) {
       batchedThrough = log.last().seqno();
@@ -116,9 +125,13 @@ public final class Replicator {
         if (inflights.sent() >= newestSent && majorityIsBusy()) {
           break;
         }
-        if (log.inMemoryAfter(inflights.sent())) {
+        if (convoys.isCatchingUp(follower, now) && !isNeeded(follower, now)) {
+          if (!sendOld(convoys.of(follower, committed, now), now)) {
+            break;
+          }
+        } else if (log.inMemoryAfter(inflights.sent())) {
           sendToAllAt(group, inflights.sent(), now);
-        } else if (!sendFromDisk(follower, now)) {
+        } else if (!sendOld(new Convoy(List.of(follower), Long.MAX_VALUE), now)) {
           break;
         }
         newest |= inflights.sent() == log.last().seqno();
@@ -127,16 +140,25 @@ public final class Replicator {
     return newest;
   }
 
-  /** Sends one message if its entries have been read, and says whether they had. */
-  private boolean sendFromDisk(Progress follower, long now) {
-    UnsentEntries unsent = follower.unsent();
-    List<LogEntry> entries = unsent.takeAfter(follower.inflights().sent());
-    if (!entries.isEmpty()) {
-      sendNew(List.of(follower), paths.to(List.of(follower), entries, now), entries, now);
+  /** Sends one message unless it must wait, or its entries have yet to be read. Says if it did. */
+  private boolean sendOld(Convoy convoy, long now) {
+    List<Progress> to = convoy.members();
+    if (to.isEmpty()) {
+      return false;
     }
-    long end = unsent.endAfter(follower.inflights().sent());
+    Progress first = to.getFirst();
+    UnsentEntries unsent = first.unsent();
+    long sent = first.inflights().sent();
+    List<LogEntry> entries =
+        log.inMemoryAfter(sent)
+            ? through(convoy.through(), log.messageAfter(sent))
+            : unsent.takeAfter(sent, convoy.through());
+    if (!entries.isEmpty()) {
+      sendNew(to, to.size() == 1 ? paths.to(to, entries, now) : paths.byOneOf(to), entries, now);
+    }
+    long end = unsent.endAfter(first.inflights().sent());
     if (unsent.wantsMore() && end >= log.base() && !log.inMemoryAfter(end)) {
-      reads.start(follower.name(), end, unsent.readBytes(), now);
+      reads.start(first.name(), end, unsent.readBytes(), now);
     }
     return !entries.isEmpty();
   }
@@ -156,8 +178,13 @@ public final class Replicator {
   private boolean isDue(Progress follower, long now) {
     return follower.inflights().sent() >= committed
         || now - committedAt > timing.heartbeat()
-        || follower.catchUp().allows(writtenBytes, now)
+        || follower.catchUp().allows(earnedBytes, now)
         || isMissed(follower, now);
+  }
+
+  /** Whether commits may be waiting for it, so that it must wait for no neighbour. */
+  private boolean isNeeded(Progress follower, long now) {
+    return follower.inflights().sent() >= committed || commitLag.behindFor(now) > timing.lease();
   }
 
   /**
@@ -180,7 +207,10 @@ public final class Replicator {
     follower.inflights().onSent(entries, route, now);
     if (follower.inflights().sent() > newestSent) {
       newestSent = follower.inflights().sent();
-      writtenBytes += Inflights.weight(entries);
+      long weight = Inflights.weight(entries);
+      writtenBytes += weight;
+      boolean isOnTime = commitLag.behindFor(now) < followers.commitTrip() + timing.heartbeat();
+      earnedBytes += CatchUpLimit.earnedBy(weight, isOnTime);
     }
   }
 

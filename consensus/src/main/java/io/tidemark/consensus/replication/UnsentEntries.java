@@ -41,12 +41,13 @@ final class UnsentEntries {
     bytes += Inflights.weight(read);
   }
 
-  /** Removes and returns one message's entries after {@code sent}, if it has any. */
-  List<LogEntry> takeAfter(long sent) {
+  /** Removes and returns one message's entries after {@code sent}, up to {@code through}. */
+  List<LogEntry> takeAfter(long sent, long through) {
     keepAfter(sent);
     List<LogEntry> message = new ArrayList<>();
     long before = bytes;
     while (!entries.isEmpty()
+        && entries.getFirst().firstSeqno() <= through
         && (message.isEmpty()
             || before - bytes + Inflights.weight(entries.getFirst()) <= messageBytes)) {
       message.add(removeFirst());
