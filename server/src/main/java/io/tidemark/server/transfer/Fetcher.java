@@ -206,7 +206,7 @@ final class Fetcher {
       return;
     }
     try {
-      fetch(source, source.equals(leader), throughSeqno, installer);
+      fetch(source, leader, throughSeqno, installer);
     } catch (IOException | ExecutionException | RuntimeException e) {
       failures.merge(
           source, e instanceof Incoming.DamagedFileException ? PATIENCE : 1, Integer::sum);
@@ -289,8 +289,33 @@ final class Fetcher {
     return sources.isEmpty() ? null : sources.getFirst();
   }
 
-  private void fetch(
-      String source, boolean isLeader, long throughSeqno, Transfers.Installer installer)
+  /**
+   * A checkpoint from before the last election may be of a history that a recovery gave up. It is
+   * not, if the leader's log has its position.
+   */
+  private void vet(
+      LogPosition position, boolean isVouchedFor, String leader, Transfers.Installer installer)
+      throws IOException, ExecutionException, InterruptedException {
+    try {
+      installer.vet(position, isVouchedFor);
+    } catch (IOException unknown) {
+      if (isVouchedFor || !neighbours.names().contains(leader) || !isInLogOf(leader, position)) {
+        throw unknown;
+      }
+      installer.vet(position, true);
+    }
+  }
+
+  private boolean isInLogOf(String leader, LogPosition position) throws InterruptedException {
+    try {
+      var _ = vouchedBy(leader, position);
+      return true;
+    } catch (IOException | ExecutionException _) {
+      return false;
+    }
+  }
+
+  private void fetch(String source, String leader, long throughSeqno, Transfers.Installer installer)
       throws IOException, ExecutionException, InterruptedException {
     long resumeId =
         Incoming.manifestIn(folders)
@@ -300,7 +325,7 @@ final class Fetcher {
     var manifest = Manifest.decode(neighbours.ask(source, new TransferCall.Offer(resumeId)).get());
     LogPosition position = manifest.position();
     try {
-      installer.vet(position, isLeader || manifest.id() == resumeId);
+      vet(position, source.equals(leader) || manifest.id() == resumeId, leader, installer);
       foreign.remove(source);
     } catch (IOException e) {
       foreign.add(source);

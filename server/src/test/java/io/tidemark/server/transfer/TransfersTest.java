@@ -297,6 +297,33 @@ class TransfersTest {
   }
 
   @Test
+  void aNeighboursCheckpointFromBeforeAnElectionIsTakenOnTheLeadersWord() throws IOException {
+    Member leader = start("e1", machine("e1").commit(2, 20).commit(3, 5));
+    Member near = start("w1", machine("w1").commit(2, 20));
+    Member behind = startBehind("e1", "w1");
+
+    catchUp(
+        behind,
+        10,
+        new Transfers.Installer() {
+          @Override
+          public void vet(LogPosition position, boolean isVouchedFor) throws IOException {
+            if (!isVouchedFor && position.id().term() < 3) {
+              throw new IOException("of an earlier term");
+            }
+          }
+
+          @Override
+          public void install(Path folder, LogPosition position) {
+            installed.complete(position);
+          }
+        });
+
+    assertThat(installed.join().id()).isEqualTo(near.machine.engine.position());
+    assertThat(leader.sentBytes()).isLessThan(10_000);
+  }
+
+  @Test
   void aSoundStateOfAnotherHistoryKeepsNoneFromBeingPutTogether() throws IOException {
     Machine damaged = machine("e1").commit(2, 10).commit(1005, 10);
     damaged.engine.flush();
