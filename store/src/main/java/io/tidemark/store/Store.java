@@ -165,14 +165,6 @@ public final class Store {
     return backlog.drainTo(engine);
   }
 
-  /**
-   * Drain thread: does most of the next {@link #drain}'s work on what is committed so far, and says
-   * whether that drain can still wait.
-   */
-  public boolean prepareDrain() {
-    return backlog.prepareIn(engine);
-  }
-
   /** Drain thread: the committed batches that {@link #drain} has yet to hand to the engine. */
   public List<TxBatch> undrained() {
     return backlog.committed();

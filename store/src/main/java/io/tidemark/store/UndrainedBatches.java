@@ -67,29 +67,11 @@ final class UndrainedBatches {
     abandoned = true;
   }
 
-  /** Lets the engine begin on the next slice, and says whether {@link #drainTo} can still wait. */
-  boolean prepareIn(Engine engine) {
-    return abandoned || committed.isEmpty() || engine.prepare(nextSlice());
-  }
-
   /** Applies one slice, and says whether it had to leave some for the next. */
   boolean drainTo(Engine engine) {
     if (abandoned || committed.isEmpty()) {
       return false;
     }
-    List<TxBatch> slice = nextSlice();
-    engine.apply(slice);
-    long sliceBytes = 0;
-    long freedBytes = 0;
-    for (TxBatch batch : slice) {
-      sliceBytes += sizeOf(batch);
-      freedBytes += ownBytesOf(committed.remove());
-    }
-    bytes.addAndGet(-freedBytes);
-    return sliceBytes >= SLICE_BYTES && !committed.isEmpty();
-  }
-
-  private List<TxBatch> nextSlice() {
     List<TxBatch> slice = new ArrayList<>();
     long sliceBytes = 0;
     for (TxBatch batch : committed) {
@@ -99,7 +81,13 @@ final class UndrainedBatches {
         break;
       }
     }
-    return slice;
+    engine.apply(slice);
+    long freedBytes = 0;
+    for (int i = 0; i < slice.size(); i++) {
+      freedBytes += ownBytesOf(committed.remove());
+    }
+    bytes.addAndGet(-freedBytes);
+    return sliceBytes >= SLICE_BYTES && !committed.isEmpty();
   }
 
   /** How many pending batches end at or below a position, which must lie between two of them. */

@@ -21,6 +21,9 @@ import org.slf4j.LoggerFactory;
 final class DiskThreads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DiskThreads.class);
 
+  /** Each drain makes a layer that scans must look into, so it takes this much time's writes. */
+  private static final long DRAIN_NANOS = Duration.ofMillis(200).toNanos();
+
   private static final long UPKEEP_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FULL_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -31,7 +34,7 @@ final class DiskThreads implements AutoCloseable {
 
   private final Storage storage;
   private final DiskSpaceGuard spaceGuard;
-  private final DrainTurns drainTurns;
+  private final Store store;
   private final CoreThread core;
   private final LongSupplier transfersNeedAfter;
   private final LongSupplier archiveNeedsAfter;
@@ -55,7 +58,7 @@ final class DiskThreads implements AutoCloseable {
       Consumer<Throwable> onFailure) {
     this.storage = storage;
     this.spaceGuard = new DiskSpaceGuard(storage);
-    this.drainTurns = new DrainTurns(store::prepareDrain, store::drain, System::nanoTime);
+    this.store = store;
     this.core = core;
     this.archiveNeedsAfter = archiveNeedsAfter;
     this.transfersNeedAfter = transfersNeedAfter;
@@ -150,9 +153,9 @@ final class DiskThreads implements AutoCloseable {
         nextUpkeepNanos = startNanos + UPKEEP_NANOS;
         storage.engine().maintain();
       }
-      long restNanos = drainTurns.step();
+      boolean hasMore = store.drain();
       engineFull = false;
-      return restNanos;
+      return hasMore ? 0 : Math.max(0, DRAIN_NANOS - (System.nanoTime() - startNanos));
     } catch (EngineException e) {
       if (FailureKind.of(e) != FailureKind.DISK_FULL
           || spaceGuard.isMissedByTheEngine(startNanos)) {

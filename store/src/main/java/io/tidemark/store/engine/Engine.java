@@ -9,9 +9,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Holds committed state. {@link #apply}, {@link #prepare}, {@link #maintain} and {@link
- * #replaceWith} belong to one thread at a time, the drain thread, and may wait for the disk. Any
- * thread may call the rest. Whatever touches the disk may throw {@link EngineException}.
+ * Holds committed state. {@link #apply}, {@link #maintain} and {@link #replaceWith} belong to one
+ * thread at a time, the drain thread, and may wait for the disk. Any thread may call the rest.
+ * Whatever touches the disk may throw {@link EngineException}.
  */
 public interface Engine extends AutoCloseable {
   /**
@@ -21,17 +21,6 @@ public interface Engine extends AutoCloseable {
    * batches that did get in are skipped.
    */
   void apply(List<TxBatch> batches);
-
-  /**
-   * May begin on batches that a later {@link #apply} will start with, so that the work is spread
-   * over time. Give it all that follow {@link #position}: it skips those that it has begun on. They
-   * count as applied once any later call has moved the position past them.
-   *
-   * @return false if it has begun on all that it can, so that {@link #apply} is due
-   */
-  default boolean prepare(List<TxBatch> batches) {
-    return true;
-  }
 
   /** Does a slice of upkeep, such as reclaiming. Call it every second or so, busy or idle. */
   void maintain();

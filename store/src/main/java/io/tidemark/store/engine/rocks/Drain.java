@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decodes batches into the rows of a write buffer and of the record, a {@link Piece} at a time. */
 final class Drain implements AutoCloseable {
-  /** A drain that finds so much waiting does not keep up by itself. */
+  /** What gathers between two drains at about 80,000 payments a second. */
   private static final long BACKLOG_BYTES = 8 << 20;
 
   private final BatchReader reader = new BatchReader();
@@ -62,11 +62,24 @@ final class Drain implements AutoCloseable {
   }
 
   /**
-   * Begins a piece that follows a sequence number. It takes no more once it has swollen to {@code
+   * Writes the first batches to a buffer. They are fewer than all only if they swell beyond {@code
    * mostBytes}, as short writes to a table with a long name do.
    */
-  OpenPiece begin(long seqno, WriteBuffer buffer, long mostBytes) {
-    return new OpenPiece(buffer, buffer.beginWrite(seqno), buffer.bytes() + mostBytes);
+  Piece write(List<TxBatch> batches, WriteBuffer buffer, long mostBytes) {
+    RowWriter rows = buffer.beginWrite(batches.getFirst().firstSeqno() - 1);
+    long limit = buffer.bytes() + mostBytes;
+    int count = 0;
+    boolean isBacklog = bytesOf(batches) >= BACKLOG_BYTES;
+    try {
+      for (; count < batches.size() && buffer.bytes() < limit; count++) {
+        decode(batches.get(count), rows);
+        record.appendIfDue(isBacklog);
+      }
+      record.finish();
+    } finally {
+      record.reset();
+    }
+    return new Piece(buffer, rows, batches.subList(0, count));
   }
 
   /**
@@ -102,60 +115,6 @@ final class Drain implements AutoCloseable {
       if (!record.takes(batch.term(), reader)) {
         rows.add(batch.term(), reader);
       }
-    }
-  }
-
-  /**
-   * A piece that takes further batches. One that has failed, or is never ended, closes its buffer.
-   */
-  final class OpenPiece {
-    private final WriteBuffer buffer;
-    private final RowWriter rows;
-    private final long limitBytes;
-    private final List<TxBatch> batches = new ArrayList<>();
-
-    private OpenPiece(WriteBuffer buffer, RowWriter rows, long limitBytes) {
-      this.buffer = buffer;
-      this.rows = rows;
-      this.limitBytes = limitBytes;
-    }
-
-    WriteBuffer buffer() {
-      return buffer;
-    }
-
-    List<TxBatch> batches() {
-      return batches;
-    }
-
-    /** Whether some batches start with all of its own. */
-    boolean begins(List<TxBatch> all) {
-      int count = batches.size();
-      return all.size() >= count && all.get(count - 1).last().equals(batches.getLast().last());
-    }
-
-    boolean isSwollen() {
-      return buffer.bytes() >= limitBytes;
-    }
-
-    /** Takes the batches that follow its own, until it {@link #isSwollen}. */
-    OpenPiece with(List<TxBatch> more) {
-      boolean isBacklog = bytesOf(more) >= BACKLOG_BYTES;
-      try {
-        for (int i = 0; i < more.size() && !isSwollen(); i++) {
-          decode(more.get(i), rows);
-          batches.add(more.get(i));
-          record.appendIfDue(isBacklog);
-        }
-        record.finish();
-      } finally {
-        record.reset();
-      }
-      return this;
-    }
-
-    Piece end() {
-      return new Piece(buffer, rows, batches);
     }
   }
 

@@ -91,9 +91,6 @@ final class OpenState implements AutoCloseable {
   private final long historyBytes;
   private final boolean lacksForgottenPayments;
 
-  /** The batches after the position that are in the buffer already. */
-  private Drain.@Nullable OpenPiece prepared;
-
   OpenState(
       Database database,
       EngineOptions options,
@@ -251,49 +248,16 @@ final class OpenState implements AutoCloseable {
   }
 
   void apply(List<TxBatch> batches) {
-    if (prepared != null) {
-      var _ = prepare(batches);
-      applyPrepared();
-    }
     upkeep.awaitRoom();
     List<TxBatch> fresh = following(position().seqno(), batches);
     record.expect(fresh);
     for (List<TxBatch> piece : Drain.split(fresh, pieceBytes)) {
       for (int done = 0; done < piece.size(); ) {
         requireReserve();
-        done += applyPiece(begin(4 * pieceBytes).with(piece.subList(done, piece.size())));
+        done += applyPiece(piece.subList(done, piece.size()));
       }
     }
     seeHorizon();
-  }
-
-  /** Writes batches to the buffer and the record, as far as one piece goes, but shows nothing. */
-  boolean prepare(List<TxBatch> batches) {
-    List<TxBatch> fresh = following(position().seqno(), batches);
-    Drain.OpenPiece piece = takePrepared();
-    if (piece != null && !piece.begins(fresh)) {
-      piece = null;
-    }
-    long bytes = Drain.bytesOf(fresh);
-    if (bytes > pieceBytes || fresh.isEmpty()) {
-      prepared = piece;
-      return fresh.isEmpty();
-    }
-    if (piece == null) {
-      upkeep.awaitRoom();
-      requireReserve();
-      piece = begin(4 * pieceBytes);
-    }
-    List<TxBatch> more = fresh.subList(piece.batches().size(), fresh.size());
-    record.expect(more);
-    prepared = piece.with(more);
-    // Those that come before the call to apply should still fit.
-    return bytes < pieceBytes - pieceBytes / 4 && !piece.isSwollen();
-  }
-
-  /** The buffer then takes no more, and the batches are written again to the next. */
-  void giveUpPrepared() {
-    prepared = null;
   }
 
   /** Writes rows as they are, with no undo records. Nobody may read until it is reopened. */
@@ -330,7 +294,6 @@ final class OpenState implements AutoCloseable {
   }
 
   void raiseRequestFloor(long millis) {
-    applyPrepared();
     Layer.Builder writes = new Layer.Builder(flusher.withRoom());
     expiry.raiseFrozenFloor(millis, writes);
     states.reclaimed(writes.build(position().seqno(), clock.millis()), 0);
@@ -339,7 +302,6 @@ final class OpenState implements AutoCloseable {
   /** The damaged files of the record. If the open one is among them, it is finished first. */
   List<RecordFileId> damagedRecordFiles() {
     if (record.files().damage().isPresent()) {
-      applyPrepared(); // A flush finishes no file that has rows beyond its position.
       Layer.Builder writes = new Layer.Builder(flusher.withRoom());
       record.cutIfDamaged(writes);
       states.reclaimed(writes.build(position().seqno(), clock.millis()), 0);
@@ -349,7 +311,6 @@ final class OpenState implements AutoCloseable {
   }
 
   void maintain() {
-    applyPrepared();
     upkeep.checkNewFiles();
     flusher.dropExpiredFiles();
     reclaim();
@@ -478,36 +439,17 @@ final class OpenState implements AutoCloseable {
     return fresh;
   }
 
-  private Drain.OpenPiece begin(long mostBytes) {
-    return drain.begin(position().seqno(), flusher.withRoom(), mostBytes);
-  }
-
-  /** Null also if a flush has taken its buffer, which then leaves the piece's writes out. */
-  private Drain.@Nullable OpenPiece takePrepared() {
-    Drain.OpenPiece piece = prepared;
-    prepared = null;
-    return piece != null && flusher.isFilling(piece.buffer()) ? piece : null;
-  }
-
-  /** Any other write to the buffer would end it early. */
-  private void applyPrepared() {
-    Drain.OpenPiece piece = takePrepared();
-    if (piece != null) {
-      var _ = applyPiece(piece);
-    }
-  }
-
-  /** Shows a piece, and returns how many batches it has. */
-  private int applyPiece(Drain.OpenPiece written) {
-    upkeep.noteWritten(Drain.bytesOf(written.batches()));
-    Drain.Piece piece = written.end();
+  /** Applies the first of some batches, and returns how many. */
+  private int applyPiece(List<TxBatch> batches) {
+    Drain.Piece piece = drain.write(batches, flusher.withRoom(), 4 * pieceBytes);
+    upkeep.noteWritten(Drain.bytesOf(piece.batches()));
     ReadState before = states.retain();
     try {
       if (piece.readPriors(before, 2 * pieceBytes)) {
         publish(piece.layer(), piece.youngRun(clock.millis()));
       } else {
         // A flush writes all of a buffer's history or none, so the piece moves to a new buffer.
-        piece = begin(Integer.MAX_VALUE).with(piece.batches()).end();
+        piece = drain.write(piece.batches(), flusher.withRoom(), Integer.MAX_VALUE);
         spill(piece, before);
       }
     } finally {

@@ -226,12 +226,6 @@ public final class RocksEngine implements Engine {
     state.apply(batches);
   }
 
-  @Override
-  public synchronized boolean prepare(List<TxBatch> batches) {
-    requireOpen();
-    return state.prepare(batches);
-  }
-
   /**
    * Adds rows with distinct stored keys to an engine that has applied nothing. They keep their
    * versions.
@@ -380,7 +374,6 @@ public final class RocksEngine implements Engine {
   @Override
   public synchronized TxId replaceWith(Path checkpoint) {
     requireOpen();
-    state.giveUpPrepared();
     // Refuses what cannot be opened while the present state is still whole.
     TxId position = Checkpoints.headOf(checkpoint).position();
     if (oldestPinned.getAsLong() <= position().seqno()) {

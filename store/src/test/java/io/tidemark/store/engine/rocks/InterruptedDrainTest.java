@@ -102,21 +102,6 @@ class InterruptedDrainTest {
   }
 
   @Test
-  void preparingEndsNoBufferEarlyAndAsksForADrainOnceAPieceIsNearlyFull() {
-    try (RocksEngine engine = open()) {
-      engine.apply(backlog.subList(0, 1));
-      var _ = engine.flush();
-      engine.apply(backlog.subList(0, 2));
-      assertThat(engine.prepare(backlog.subList(0, 3))).isTrue();
-      engine.maintain();
-
-      assertThat(engine.position().seqno()).isEqualTo(3);
-      assertThat(engine.flushed().seqno()).isEqualTo(1);
-      assertThat(engine.prepare(backlog)).isFalse();
-    }
-  }
-
-  @Test
   void aMalformedBatchInALaterPieceIsAFormatError() {
     backlog.add(new TxBatch(1, 61, 1, new byte[] {9, 0, 0}));
     try (RocksEngine engine = open()) {

@@ -404,43 +404,6 @@ class RecordFilesTest {
   }
 
   @Test
-  void aDamagedOpenFileGetsANameThoughItHasRowsThatAreOnlyPrepared() throws IOException {
-    try (Rig rig = withFiles("state", 1)) {
-      long seqno = append(rig, 100, 100).seqno() + 1;
-      flip(rig.folder.resolve("db/record-" + filesOf(rig).getLast().through() + "-open"), 1000);
-      assertIsDamaged(rig);
-      TxBatch next = rig.prepare(writer -> writer.insert(key("a/", seqno, 0), new byte[1]));
-      var _ = rig.engine.prepare(List.of(next));
-
-      assertThat(rig.engine.damagedRecordFiles())
-          .extracting(RecordFileId::through)
-          .containsExactly(seqno);
-    }
-  }
-
-  @Test
-  void rowsThatWerePreparedBeforeAFlushAndACrashAreNeitherShownEarlyNorRepeated()
-      throws IOException {
-    try (Rig rig = withFiles("one", 2);
-        Rig other = dated("other")) {
-      other.engine.apply(log.subList(0, 1));
-      assertThat(other.engine.prepare(log)).isTrue();
-      other.engine.flush();
-      try (View view = other.engine.view()) {
-        assertThat(StateDigest.of(view).keys()).isEqualTo(100);
-      }
-      try (Rig crashed = new Rig(other.filesOnDisk(temp.resolve("crashed")), Rig.SMALLEST)) {
-        for (Rig each : List.of(other, crashed)) {
-          each.engine.apply(log);
-          each.restart();
-          assertThat(filesOf(each)).isEqualTo(filesOf(rig));
-          assertSameState(rig, each.engine);
-        }
-      }
-    }
-  }
-
-  @Test
   void theScrubFindsDamageInAFilesIndex() throws IOException {
     try (Rig rig = withFiles("state", 2)) {
       RecordFileId file = filesOf(rig).getFirst();

@@ -60,43 +60,6 @@ class RocksModelTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2})
-  void preparedBatchesAreShownWholeOrNotAtAllWhateverComesBetween(long seed) {
-    Random random = new Random(seed);
-    int keys = seed % 2 == 0 ? 12 : 1500;
-    List<TxBatch> log = new ArrayList<>();
-    try (Rig rig = new Rig(folder, Rig.SMALLEST)) {
-      for (int step = 0; step < 200; step++) {
-        for (int i = random.nextInt(8); i > 0; i--) {
-          log.add(rig.prepare(writer -> writeSome(rig, writer, random, keys)));
-        }
-        TxId before = rig.engine.position();
-        var _ = rig.engine.prepare(log);
-        assertThat(rig.engine.position()).isEqualTo(before);
-        switch (random.nextInt(20)) {
-          case 0, 1 -> rig.engine.apply(log);
-          case 2 -> rig.engine.apply(log.subList(0, Math.max(0, log.size() - 3)));
-          case 3 -> rig.engine.flush();
-          case 4 -> rig.engine.maintain();
-          case 5 -> rig.restart();
-          default -> {}
-        }
-        compare(rig, rig.engine.position(), random, keys);
-      }
-      rig.engine.apply(log);
-      log.forEach(batch -> assertSameRows(rig, batch.last()));
-    }
-  }
-
-  private static void assertSameRows(Rig rig, TxId version) {
-    try (View real = rig.engine.viewAt(version)) {
-      byte[] from = Rig.BALANCES.start();
-      assertThat(Rig.rows(real, from, Rig.BALANCES.end()))
-          .isEqualTo(Rig.rows(rig.model.viewAt(version), from, Rig.BALANCES.end()));
-    }
-  }
-
   @Test
   void valuesOfEveryAgeAreFoundAcrossHundredsOfRuns() {
     Random random = new Random(5);

@@ -130,11 +130,6 @@ public final class Flusher implements AutoCloseable {
     return open;
   }
 
-  /** Whether a buffer from {@link #withRoom} has neither gone to a flush nor been dropped. */
-  public boolean isFilling(WriteBuffer buffer) {
-    return buffer == open;
-  }
-
   /**
    * Begins a flush if one is due. Throws what the last one met, which the next call tries again.
    */
