@@ -41,6 +41,10 @@ final class OpenRun implements PostingRun {
 
   private static final int LOGS = Long.SIZE;
 
+  // How much a rebuild gathers for an indexer that runs on another thread.
+  private static final int MOST_GATHERED_ROWS = 512;
+  private static final int MOST_GATHERED_BYTES = 1 << 20;
+
   private final long after;
   private final RecordIndexer indexer;
   private final Sink sink = new Sink();
@@ -48,6 +52,15 @@ final class OpenRun implements PostingRun {
   private final LentArrays lentValues = new LentArrays();
   private final LentArrays lentNames = new LentArrays();
   private volatile long through;
+
+  /** Rows of one term that wait for such an indexer. Going there costs more than ten rows. */
+  private final List<InBulk.Indexer.Input> gathered = new ArrayList<>();
+
+  private long gatheredTerm;
+  private long gatheredBytes;
+
+  /** Twice what the indexer took in its last call, so that a run ends soon after it is full. */
+  private int mostGatheredRows = 1;
 
   /** In the order of their hashes. */
   private final PostingLog[] logs;
@@ -119,34 +132,31 @@ final class OpenRun implements PostingRun {
   synchronized void addAll(Appends rows, long afterSeqno, RecordTables tables) {
     var key = new ByteSlice();
     var value = new ByteSlice();
-    List<InBulk.Indexer.Input> gathered = new ArrayList<>();
     rows.prefetch();
     for (int row = rows.firstAbove(afterSeqno); row < rows.count(); row++) {
       RecordTables.Known known = tables.of(rows.key(row, key));
       if (known != null) {
         rows.value(row, value);
-        Bytes userKey = known.userKey(key, lentKeys);
-        if (indexer instanceof InBulk.Indexer) {
-          gathered.add(
-              new InBulk.Indexer.Input(
-                  known.table, Bytes.copyOf(userKey.array()), Bytes.wrap(value.toArray())));
-        } else {
-          Bytes lent = lentValues.copy(value.array(), value.offset(), value.end());
-          add(known.table, userKey, lent, rows.term());
-        }
+        Bytes lent = lentValues.copy(value.array(), value.offset(), value.end());
+        add(known.table, known.userKey(key, lentKeys), lent, rows.term());
       }
     }
-    if (indexer instanceof InBulk.Indexer bulk) {
-      addInBulk(bulk, gathered, rows.term());
-    }
+    addGathered();
   }
 
-  /** Such an indexer runs on another thread, and going there costs more than ten rows. */
-  private void addInBulk(InBulk.Indexer bulk, List<InBulk.Indexer.Input> rows, long rowsTerm) {
+  private void addGathered() {
+    if (gathered.isEmpty() || !(indexer instanceof InBulk.Indexer bulk)) {
+      return;
+    }
+    List<InBulk.Indexer.Input> rows = List.copyOf(gathered);
+    gathered.clear();
+    gatheredBytes = 0;
     for (int done = 0; done < rows.size(); ) {
-      for (var postings : bulk.forFirstOf(rows.subList(done, rows.size()))) {
+      var results = bulk.forFirstOf(rows.subList(done, rows.size()));
+      mostGatheredRows = Math.min(MOST_GATHERED_ROWS, 2 * results.size());
+      for (var postings : results) {
         InBulk.Indexer.Input row = rows.get(done++);
-        beginRow(row.table(), row.key(), row.value(), rowsTerm);
+        beginRow(row.table(), row.key(), row.value(), gatheredTerm);
         Objects.requireNonNull(postings).accept(sink);
         endRow();
       }
@@ -154,18 +164,37 @@ final class OpenRun implements PostingRun {
   }
 
   /** Adds the state's next row in commit order, if it is in these tables. */
-  void addStored(byte[] storedKey, Versioned row, RecordTables tables) {
+  synchronized void addStored(byte[] storedKey, Versioned row, RecordTables tables) {
     RecordTables.Known known = tables.of(ByteSlice.of(storedKey));
     if (known != null) {
       add(known.table, Space.userKey(storedKey), row.bytes(), row.term());
     }
+    if (gathered.size() >= mostGatheredRows || gatheredBytes >= MOST_GATHERED_BYTES) {
+      addGathered();
+    }
   }
 
-  /** Adds the next row in commit order. If the indexer throws, the run must be thrown away. */
+  /**
+   * Adds the next row in commit order, by the next {@link #mark} at the latest. If the indexer
+   * throws, the run must be thrown away.
+   */
   synchronized void add(Table rowTable, Bytes key, Bytes value, long rowTerm) {
-    beginRow(rowTable, key, value, rowTerm);
-    indexer.index(rowTable, key, value, sink);
-    endRow();
+    if (indexer instanceof InBulk.Indexer) {
+      gather(rowTable, Bytes.copyOf(key.array()), Bytes.copyOf(value.array()), rowTerm);
+    } else {
+      beginRow(rowTable, key, value, rowTerm);
+      indexer.index(rowTable, key, value, sink);
+      endRow();
+    }
+  }
+
+  private void gather(Table rowTable, Bytes key, Bytes value, long rowTerm) {
+    if (rowTerm != gatheredTerm) {
+      addGathered();
+    }
+    gathered.add(new InBulk.Indexer.Input(rowTable, key, value));
+    gatheredTerm = rowTerm;
+    gatheredBytes += key.length() + value.length();
   }
 
   private void beginRow(Table rowTable, Bytes key, Bytes value, long rowTerm) {
@@ -199,6 +228,7 @@ final class OpenRun implements PostingRun {
 
   /** Lets readers see all that was added. The last transaction must be whole. */
   synchronized void mark() {
+    addGathered();
     if (seqno > through) {
       int hash = hashOf(MARKS);
       post(MARKS, hash, dateMillis, logs[logOf(hash)].end());

@@ -7,6 +7,7 @@ import io.tidemark.api.procedure.RecordKey;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.store.app.InBulk;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.data.Versioned;
 import io.tidemark.store.data.batch.AppendFinder;
 import io.tidemark.store.data.batch.BatchWriter;
 import java.util.ArrayList;
@@ -45,21 +46,46 @@ class BulkIndexerTest {
     var writer = new BatchWriter();
     writer.begin(1, 1, 0);
     for (int seqno = 1; seqno <= 100; seqno++) {
-      writer.insert(Space.of(FEES).key(RecordKey.of(ACCOUNT, seqno, 0)), new byte[] {(byte) seqno});
+      writer.insert(storedKey(seqno), new byte[] {(byte) seqno});
       writer.endTransaction();
     }
     var indexer = new Fees();
     var run = new OpenRun(0, indexer);
 
     run.addAll(AppendFinder.rowsOf(writer.seal()), 0, new RecordTables(List.of(FEES)));
-    run.mark();
 
+    assertPostingsOfAHundredRows(run);
+    assertThat(indexer.calls).isEqualTo(3);
+  }
+
+  @Test
+  void aRebuildFromTheStateCallsItSeldomTooAndEndsAtTheLastRowOfTheLastTerm() {
+    var indexer = new Fees();
+    var run = new OpenRun(0, indexer);
+
+    for (int seqno = 1; seqno <= 100; seqno++) {
+      var row = new Versioned(seqno <= 80 ? 1 : 2, seqno, new byte[] {(byte) seqno});
+      run.addStored(storedKey(seqno), row, new RecordTables(List.of(FEES)));
+    }
+
+    assertPostingsOfAHundredRows(run);
+    assertThat(indexer.calls).isLessThan(10);
+    assertThat(run.anchor())
+        .usingRecursiveComparison()
+        .isEqualTo(Anchor.of(storedKey(100), 2, new byte[] {100}));
+  }
+
+  private static byte[] storedKey(long seqno) {
+    return Space.of(FEES).key(RecordKey.of(ACCOUNT, seqno, 0));
+  }
+
+  private static void assertPostingsOfAHundredRows(OpenRun run) {
+    run.mark();
     List<Long> amounts = new ArrayList<>();
     run.offerAfter(
         ACCOUNT.array(),
         0,
         each -> each.amount() == each.place().seqno() && amounts.add(each.amount()));
     assertThat(amounts).isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
-    assertThat(indexer.calls).isEqualTo(3);
   }
 }
