@@ -19,12 +19,17 @@ final class Inflights {
     final long after;
     final long through;
     final long bytes;
+
+    /** Part of a backlog, which fills the link. Its messages queue, and overtake each other. */
+    final boolean isOld;
+
     private Route route;
     private long firstSentAt;
     private long sentAt;
     private int copies;
 
-    private Flight(long after, long through, long bytes, Route route) {
+    private Flight(long after, long through, long bytes, boolean isOld, Route route) {
+      this.isOld = isOld;
       this.after = after;
       this.through = through;
       this.bytes = bytes;
@@ -47,9 +52,13 @@ final class Inflights {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final int MAX_BACKOFF = 3;
 
+  /** A follower that returns is sent so many at once, and twice as many with each round trip. */
+  private static final int FIRST_MESSAGES = 4;
+
   private final String follower;
   private final long maxBytes;
   private final long messageBytes;
+  private final long patience;
   private final RepeatBudget repeats;
   private final ArrayDeque<Flight> underWay = new ArrayDeque<>();
   private final ArrayDeque<Flight> unsynced = new ArrayDeque<>();
@@ -83,6 +92,7 @@ final class Inflights {
     this.follower = follower;
     maxBytes = settings.inFlightBytes();
     messageBytes = settings.messageBytes();
+    patience = settings.timing().patience();
     allowedBytes = maxBytes;
     repeats = new RepeatBudget(settings, now);
     sent = seqno;
@@ -127,6 +137,11 @@ final class Inflights {
     return stuckSince;
   }
 
+  /** How long a message may take on a link that is merely full. */
+  long queuedNanos() {
+    return 2 * provenDelay;
+  }
+
   long arrivedBytes() {
     return arrivedBytes;
   }
@@ -157,12 +172,12 @@ final class Inflights {
     return 2 * bytes >= maxBytes;
   }
 
-  void onSent(List<LogEntry> entries, Route route, long now) {
+  void onSent(List<LogEntry> entries, boolean isOld, Route route, long now) {
     if (sent == received) {
       stuckSince = now;
       flowedAt = now;
     }
-    var flight = new Flight(sent, entries.getLast().lastSeqno(), weight(entries), route);
+    var flight = new Flight(sent, entries.getLast().lastSeqno(), weight(entries), isOld, route);
     flight.firstSentAt = now;
     onCopy(flight, route, now);
     underWay.addLast(flight);
@@ -208,6 +223,9 @@ final class Inflights {
   }
 
   void onAck(Ack ack, long now) {
+    if (round != NEVER && ack.round() - round > patience) {
+      forget(); // Its links have closed meanwhile, and how long a message took says nothing.
+    }
     long last = ack.last().seqno();
     round = ack.round();
     gaps = ack.gaps();
@@ -250,13 +268,13 @@ final class Inflights {
     }
   }
 
-  /** Sends nothing more until the follower, which has a new boot, says where its log ends. */
+  /** Sends nothing more until the follower, which was away, says where its log ends. */
   void forget() {
     open = false;
     underWay.clear();
     unsynced.clear();
     bytes = 0;
-    allowedBytes = maxBytes;
+    allowedBytes = Math.min(maxBytes, FIRST_MESSAGES * messageBytes);
     provenDelay = 0;
     backoff = 0;
   }
@@ -293,10 +311,12 @@ final class Inflights {
    *
    * @param queued whether its copy is known to wait in a queue, which earns it the longest time
    */
-  boolean isStuck(long patience, boolean queued) {
+  boolean isStuck(boolean queued) {
+    Flight oldest = oldest();
     boolean overtaken = wasOvertakenAfter(received);
+    boolean isLost = overtaken && (oldest == null || !oldest.isOld);
     long since = overtaken ? flowedAt : stuckSince;
-    long needed = queued ? Long.MAX_VALUE : overtaken ? 0 : 2 * provenDelay;
+    long needed = queued ? Long.MAX_VALUE : isLost ? 0 : queuedNanos();
     long longest = patience << MAX_BACKOFF;
     return received < sent
         && (round - since > Math.clamp(needed, patience << backoff, longest)

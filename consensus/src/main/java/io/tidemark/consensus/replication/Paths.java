@@ -179,6 +179,12 @@ final class Paths {
       if (flight == null || verdict == Verdict.ON_TIME) {
         continue;
       }
+      if (verdict == Verdict.SLOW && flight.isOld) {
+        if (relayTo(follower, flight) == null) {
+          follower.inflights().onOverdue(now); // A neighbour gets its turn at passing the log on.
+        }
+        continue;
+      }
       if (verdict == Verdict.SLOW && relayTo(follower, flight) == null) {
         noteOwnCopySlow(follower, now);
       }
@@ -259,6 +265,9 @@ final class Paths {
     long shown = inflights.isWaitedOn() ? now : inflights.round() + roundTrip;
     // A full link may still be busy with copies that have since arrived by another path.
     long backlog = now < congestedUntil ? timing.patience() : 0;
+    if (flight.isOld) {
+      backlog += timing.suspicion() + inflights.queuedNanos();
+    }
     if (shown - Math.max(expected, inflights.stuckSince()) > allowed + backlog) {
       return Verdict.STUCK;
     }

@@ -154,7 +154,8 @@ public final class Replicator {
             ? through(convoy.through(), log.messageAfter(sent))
             : unsent.takeAfter(sent, convoy.through());
     if (!entries.isEmpty()) {
-      sendNew(to, to.size() == 1 ? paths.to(to, entries, now) : paths.byOneOf(to), entries, now);
+      Route route = to.size() == 1 ? paths.to(to, entries, now) : paths.byOneOf(to);
+      sendNew(to, route, entries, !isNeeded(first, now), now);
     }
     long end = unsent.endAfter(first.inflights().sent());
     if (unsent.wantsMore() && end >= log.base() && !log.inMemoryAfter(end)) {
@@ -200,11 +201,12 @@ public final class Replicator {
         && followers.majorityTrip(other -> other.inflights().sent() >= committed, now) > near;
   }
 
-  private void noteSent(Progress follower, List<LogEntry> entries, Route route, long now) {
+  private void noteSent(
+      Progress follower, List<LogEntry> entries, boolean isOld, Route route, long now) {
     if (follower.inflights().sent() < committed) {
       follower.catchUp().spend(Inflights.weight(entries), now);
     }
-    follower.inflights().onSent(entries, route, now);
+    follower.inflights().onSent(entries, isOld, route, now);
     if (follower.inflights().sent() > newestSent) {
       newestSent = follower.inflights().sent();
       long weight = Inflights.weight(entries);
@@ -230,12 +232,13 @@ public final class Replicator {
           case DECISIVE -> paths.straightTo(to, entries, now);
           case OTHERS -> paths.thriftilyTo(to, entries, now);
         };
-    sendNew(to, route, entries, now);
+    sendNew(to, route, entries, false, now);
   }
 
-  private void sendNew(List<Progress> to, Route route, List<LogEntry> entries, long now) {
+  private void sendNew(
+      List<Progress> to, Route route, List<LogEntry> entries, boolean isOld, long now) {
     for (Progress follower : to) {
-      noteSent(follower, entries, route, now);
+      noteSent(follower, entries, isOld, route, now);
     }
     ship(route, entries);
   }
@@ -265,7 +268,7 @@ public final class Replicator {
     Inflights inflights = follower.inflights();
     inflights.onAck(ack, now);
     follower.unsent().keepAfter(inflights.sent());
-    if (inflights.isStuck(timing.patience(), paths.isQueued(follower, now))) {
+    if (inflights.isStuck(paths.isQueued(follower, now))) {
       // Those that wait for the same entry start over with it, and so share the new copies.
       long stuckAt = inflights.received();
       for (Progress other : followers.all()) {

@@ -93,15 +93,6 @@ class ReturningRegionTest {
       write(ofMillis(100));
       assertThat(Duration.ofNanos(s.world.now() - startNanos)).isLessThan(ofSeconds(60));
     }
-    System.out.println(
-        "TOOK "
-            + (s.world.now() - startNanos) / 1e9
-            + " written "
-            + writtenBytes()
-            + " crossed "
-            + crossedBytes
-            + " n "
-            + committedOn(leader));
     return Duration.ofNanos(s.world.now() - startNanos);
   }
 
