@@ -14,6 +14,7 @@ Release 0.5.0 kept every change that was meant to be faster, also where [eleven 
 | Reused arrays for proposals | One stale pointer would have corrupted a commit | A quarter of the leader's garbage, counted and never timed |
 | Telling the watermark before the next entry | It cost the leader's `core` 0.6 µs | The same median with and without |
 | [Scanning a batch in stages](runs-in-stages.md), with the prefetch of request IDs | A run's tokens and record had two sources, and the store's views had a call for it alone. Commit `df288d4f` still has it | On whole nodes, the executors' time moved by 3% either way, which is within the noise. Timed batch by batch, it saved about 0.1 µs of a follower's 21 |
+| [The drain's short turns](even-work.md) | The engine held rows that were written but not shown, and five other calls had to finish or drop them first. Commit `df288d4f` still has them | No shorter p99 in eleven pairs, and 0.1 µs more in the drain. The flush keeps its pace |
 | The quick level of compression within a region | It was one more rule | Within the noise |
 
 ## What it cost
@@ -39,7 +40,7 @@ These runs are too short for compaction to settle, so they say nothing of the me
 
 ## Not deleted yet
 
-The drain's short turns and the beat of eight writes showed no gain either. Each is woven into the drain or the client port, and goes with the change of how those threads hand work over, where it can be timed.
+The beat of eight writes showed no gain either. It is woven into the client port, and goes with the change of how those threads hand work over, where it can be timed.
 
 ## What the deletion uncovered
 

@@ -22,7 +22,7 @@ This is one pair at 160,000 a second, in µs for a transaction. The later build 
 | The collector | 0.25 | 0.05 | Less garbage. So short a run has few cycles, and this is rough |
 | **All** | **6.58** | **5.95** | |
 
-**A jar's indexer went to another thread for each row.** In a loop on overloaded cores that took 42 µs a row, and now takes 0.9 in batches of a hundred. A rebuild from the record still goes row by row, and so cannot keep up with a peak. No benchmark has such a jar.
+**A jar's indexer went to another thread for each row.** In a loop on overloaded cores that took 42 µs a row, and now takes 0.9 in batches of a hundred. A rebuild from the record went row by row [until 0.6.0](bugs/jars-index-is-rebuilt-row-by-row.md). No benchmark has such a jar.
 
 ## The archive
 

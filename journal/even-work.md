@@ -1,8 +1,8 @@
 # The work after the commit, in short turns
 
 **Decided:** the drain writes its rows in short turns, and still shows them five times a second. A flush spreads lost time over all that is left of it. The collector's settings stay as they were.
-**Still holds:** yes. **The gain is small:** about 0.5 ms of a p99 of 13.
-**Superseded by:** nothing.
+**Still holds:** for the flush and the collector. **The gain was small:** about 0.5 ms of a p99 of 13.
+**Superseded by:** [Deleting what showed no gain](deleting-unproved-gains.md), for the drain.
 
 ## The problem
 

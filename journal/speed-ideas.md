@@ -333,7 +333,7 @@ This includes compaction, history, and the record's files and index.
 | Counters in place with a ring, from the drain to the flush | A prototype with no readers: drain and flush 2.49 to 2.13 µs | Dropped | [unfetched-counters](unfetched-counters.md) |
 | Write buffers of 512 MiB | Scaled replay: flush 2.02 to 1.73 µs, compaction 1.72 to 1.09. An overloaded rig's flush 2.7 to 1.7 µs | Kept | [write-buffer-size](write-buffer-size.md), [own-gains](own-gains.md) |
 | Merge tables in Java, through RocksDB's compaction service | A row 0.52 to 0.21 µs | Deleted in 0.6.0, for three bugs | [own-merges](own-merges.md) |
-| The drain and the flush in short turns | Excess p99 13.3 to 12.7 ms, the mean of four runs, with turns of 2 ms. The drain's turns of 4 ms showed none in eleven pairs | Kept, with 4 ms | [even-work](even-work.md), [own-gains](own-gains.md) |
+| The drain and the flush in short turns | Excess p99 13.3 to 12.7 ms, the mean of four runs, with turns of 2 ms. The drain's turns of 4 ms showed none in eleven pairs | The flush's kept, and the drain's deleted | [even-work](even-work.md), [own-gains](own-gains.md) |
 | Pause all work after the commit, as a ceiling | Excess 5.5; 15.7 to 4.9; 12.8 ms | Only a probe | [even-work](even-work.md) |
 | No proactive collections | None: as many cycles | Dropped | [even-work](even-work.md) |
 | G1 with a goal of 10 ms | Worse: excess p99 13 to 26 ms | Dropped | [even-work](even-work.md) |

@@ -67,7 +67,20 @@ class InflightsTest {
     var from = new Origin("b", 1);
     inflights.onAck(
         new Ack(
-            from, 1, now, now, true, true, last, seqno, seqno, false, false, false, false, false,
+            from,
+            1,
+            now,
+            now,
+            true,
+            true,
+            last,
+            seqno,
+            seqno,
+            false,
+            false,
+            false,
+            false,
+            false,
             List.of(gaps)),
         now);
   }
