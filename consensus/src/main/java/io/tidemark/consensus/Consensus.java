@@ -254,9 +254,9 @@ public final class Consensus {
     return health.pauseDelayNanos();
   }
 
-  /** Says whether commits pile up before the host's storage engine, which makes a leader slow. */
-  public void setEngineBehind(boolean behind) {
-    health.setEngineBehind(behind);
+  /** Says how much of the log the host's engine has taken, and whether commits pile up there. */
+  public void drained(long seqno, boolean isBehind) {
+    health.onDrained(seqno, isBehind);
   }
 
   /**

@@ -166,7 +166,7 @@ public final class Replica {
     }
     boolean unfit = environment.needsRepair() || !environment.canReadLog();
     consensus.applied(applier.applied().seqno(), applier.stuck(clock.getAsLong()) || unfit);
-    consensus.setEngineBehind(applier.isEngineBehind());
+    consensus.drained(store.drained().seqno(), applier.isEngineBehind());
     starved = consensus.isStarved();
     readIndexServer.beginRounds();
 

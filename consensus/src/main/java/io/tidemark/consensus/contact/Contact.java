@@ -34,6 +34,7 @@ public final class Contact {
   private long shortestOfSpan = FAR;
   private long shortestOfLastSpan = FAR;
   private int samples;
+  private double worstShare;
   private boolean neighbour;
   private @Nullable Report report;
   private long heardAt = NEVER;
@@ -61,6 +62,7 @@ public final class Contact {
     if (!reachable(now) || latest.durable() != durableSeqno()) {
       advancedAt = now;
     }
+    worstShare = Math.max(worstShare(now), latest.pausedPermille() / 1000.0);
     otherHistory = null;
     report = latest;
     heardAt = now;
@@ -199,6 +201,11 @@ public final class Contact {
   /** For how much of the last seconds its process was kept from running, as it last said. */
   public double pausedShare() {
     return report == null ? 0 : report.pausedPermille() / 1000.0;
+  }
+
+  /** The highest such share that it has told of, which fades over many minutes. */
+  public double worstShare(long now) {
+    return worstShare * Math.exp((double) (heardAt - now) / timing.spellMemory());
   }
 
   public long lastSeqno() {

@@ -11,11 +11,14 @@ public final class Health {
   /** Another. */
   public static final String PROCESSOR = "processor";
 
-  /** A leader that has been slow for this share of the last seconds should hand over. */
+  /** A member that has been hindered for this share of the last seconds is called slow. */
   private static final double MOSTLY = 0.6;
 
   /** A smaller share is an engine's ordinary batching. */
   private static final double A_WHILE = 0.1;
+
+  /** Followers' disks and the window hide slow storage for a while, so its delay grows slowly. */
+  private static final int STORAGE_GRACE = 16;
 
   private final Timing timing;
   private final Starvation starvation;
@@ -32,6 +35,10 @@ public final class Health {
   private volatile boolean proposalsQueue;
   private long updatedAt;
   private long engineBehindAt = Timing.NEVER;
+  private long drained;
+  private long drainedAt;
+  private boolean storageLags;
+  private long storageDelay;
   private double slowShare;
   private String slowPart = "";
 
@@ -68,9 +75,18 @@ public final class Health {
     double weight = (double) Math.min(sinceLastStep, timing.lease()) / timing.settle();
     slowShare += weight * ((part == null ? 0 : 1) - slowShare);
     slowPart = part == null ? slowPart : part;
+    // An engine that is behind but moves has only been offered too much, as the next would be.
+    storageLags =
+        disk.behindFor(now) > timing.slow()
+            || (engineBehind && now - drainedAt > timing.patience());
+    long change = Math.min(sinceLastStep, timing.lease()) / STORAGE_GRACE;
+    storageDelay =
+        Math.clamp(storageDelay + (storageLags ? change : -change / 2), 0, timing.diskStall());
   }
 
-  public void setEngineBehind(boolean behind) {
+  public void onDrained(long seqno, boolean behind) {
+    drainedAt = seqno == drained && engineBehind ? drainedAt : updatedAt;
+    drained = seqno;
     engineBehind = behind;
   }
 
@@ -90,7 +106,7 @@ public final class Health {
   }
 
   /** Whether it is kept from running for so much of the time that every moment counts. */
-  public boolean lacksProcessor() {
+  private boolean lacksProcessor() {
     return pauses.starve(updatedAt);
   }
 
@@ -99,9 +115,12 @@ public final class Health {
     return pauses.usualShare();
   }
 
-  /** The same, or the present share once a starvation has outlasted a bad moment. */
-  public double lastingPausedShare() {
-    return pauses.lastingShare(updatedAt);
+  /** About how much longer banks wait under it, because of its {@link #slowPart}. */
+  public long delayNanos() {
+    if (lacksProcessor()) {
+      return pauses.backlogNanos(updatedAt);
+    }
+    return storageLags && slowShare > MOSTLY && !slowPart.equals(PROCESSOR) ? storageDelay : 0;
   }
 
   /** About what repeated pauses of the process add to each of its answers. */

@@ -13,7 +13,7 @@ final class Pauses {
   /** From this share, a member is no help as a leader or a relay. */
   private static final double HINDERED = 0.3;
 
-  /** From this share, a leader should go at once. */
+  /** From this share, a member stands last in an election. */
   private static final double STARVED = 0.45;
 
   private final Timing timing;
@@ -21,8 +21,8 @@ final class Pauses {
   private long updatedAt = NEVER;
   private double share;
   private double usualShare;
-  private long unhinderedAt = NEVER;
-  private long lastingAt = NEVER;
+  private long debt;
+  private long backlog;
   private long hinderedAt = NEVER;
   private long starvedAt = NEVER;
 
@@ -36,13 +36,21 @@ final class Pauses {
       long newNanos = Math.min(pausedNanos - seenNanos, timing.heartbeat());
       share = averaged(share, newNanos, now, 4 * timing.heartbeat());
       usualShare = averaged(usualShare, newNanos, now, timing.pauseMemory());
-      unhinderedAt = share > HINDERED ? unhinderedAt : now;
-      lastingAt = share > STARVED && now - unhinderedAt > timing.lease() ? now : lastingAt;
+      noteDebt(pausedNanos - seenNanos, Math.min(now - updatedAt, timing.patience()));
       hinderedAt = share > HINDERED ? now : hinderedAt;
       starvedAt = share > STARVED ? now : starvedAt;
       updatedAt = now;
     }
     seenNanos = pausedNanos;
+  }
+
+  /** A member makes up for a pause by running for as long, so a share under a half leaves none. */
+  private void noteDebt(long pausedNanos, long elapsed) {
+    long ran = Math.max(0, elapsed - pausedNanos);
+    debt =
+        Math.clamp(debt + Math.min(pausedNanos, timing.lease() / 4) - ran, 0, timing.commitStall());
+    // However deep a spell is, it must last to count.
+    backlog = Math.min(debt, backlog + elapsed / 3);
   }
 
   private double averaged(double mean, long newNanos, long now, long memoryNanos) {
@@ -55,9 +63,9 @@ final class Pauses {
     return Math.min(usualShare, 1);
   }
 
-  /** The same, or the present share once that has lasted as long as a hand-over takes. */
-  double lastingShare(long now) {
-    return Math.max(usualShare(), now - lastingAt < timing.poll() ? share : 0);
+  /** By how much its work has fallen behind, if it is still kept from running. */
+  long backlogNanos(long now) {
+    return starve(now) ? backlog : 0;
   }
 
   boolean hinder(long now) {

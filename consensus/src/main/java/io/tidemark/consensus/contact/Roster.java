@@ -41,8 +41,6 @@ public final class Roster {
   private long asideUntil = NEVER;
   private long withdrawnUntil = NEVER;
   private int withdrawals;
-  private long keptDistance;
-  private long keptUntil = NEVER;
 
   public Roster(
       ConsensusSettings settings,
@@ -135,9 +133,7 @@ public final class Roster {
         state.confirmed(),
         state.diskState(),
         health.stalled(),
-        now < withdrawnUntil || health.unfitToLead()
-            ? Contact.FAR
-            : Math.max(distanceWithPauses(now), now < keptUntil ? keptDistance : 0),
+        now < withdrawnUntil || health.unfitToLead() ? Contact.FAR : distanceWithPauses(now),
         (int) (health.pausedShare() * 1000),
         log.latestMemberships(),
         log.members().formerMembers(),
@@ -211,18 +207,6 @@ public final class Roster {
     }
   }
 
-  /**
-   * Reports no less than the present distance for a while, as the lead leaves because of it. Round
-   * trips that were measured under load shrink again, and would draw it back. A distance that is
-   * due to an outage is not kept.
-   */
-  public void keepDistance(long now) {
-    if (otherVoters().stream().allMatch(contact -> contact.reachable(now))) {
-      keptDistance = distance(now);
-      keptUntil = now + timing.withdrawal();
-    }
-  }
-
   /** What to add to a timeout while this member is short of a processor. No lease is lengthened. */
   public long allowance(long now) {
     return health.allowance(now);
@@ -263,6 +247,14 @@ public final class Roster {
   private long distanceWithPauses(long now) {
     long pauseNanos = (long) (health.pausedShare() * timing.heartbeat());
     return Math.min(distance(now) + pauseNanos, Contact.FAR);
+  }
+
+  /** Another member's, less its pauses. If a neighbour's seems to differ, the cause is a load. */
+  public long distanceOf(Contact other, long now) {
+    long reported = other.distance(now);
+    return other.neighbour() && reported < Contact.FAR
+        ? distance(now)
+        : reported - (long) (other.pausedShare() * timing.heartbeat());
   }
 
   /** How many of the other voters should stand before the one of this name and distance. */

@@ -14,29 +14,20 @@ import io.tidemark.consensus.state.HardState;
 import io.tidemark.consensus.state.ReplicatedLog;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when a leader hands over, and to whom: at an operator's request, when its own disk or
- * store has stalled or it is stopping, when it is slow and another member is not, or when another
- * member is preferred by the operator, clearly nearer to a majority, or on a steadier machine.
+ * Decides when a leader hands over, and to whom: at an operator's wish, when it is stopping or its
+ * storage has stalled, or when {@link ExpectedWaits} says that banks would wait less.
  *
  * <p>It hands over only once every entry is committed. Followers that are cut off then keep a lease
  * on nothing that could turn Invalid, so the voters need not wait for the leases to run out. The
  * successor must have applied the log too, or clients would wait for that while it leads.
  */
 public final class LeaderTransfer {
-  /** A move costs a pause and a cold leader, so it must gain this much, and 15%. */
+  /** A move for the sake of distance must gain this much. */
   private static final long LEAST_GAIN_NANOS = Duration.ofMillis(12).toNanos();
-
-  /** A leader that is kept from running leaves only for a member that is so many times less so. */
-  private static final int STEADIER_TIMES = 3;
-
-  /**
-   * Pauses take this share of the time on a host that withholds about a third of it, as most are
-   * too short to count (journal/steady-leaders.md).
-   */
-  private static final double SHAKY = 0.08;
 
   /** How many leases an operator's choice has in which to catch up. */
   private static final int REQUEST_LEASES = 20;
@@ -45,7 +36,6 @@ public final class LeaderTransfer {
   private enum Cause {
     OPERATOR,
     SLOW,
-    DISTANCE,
     OTHER
   }
 
@@ -64,6 +54,7 @@ public final class LeaderTransfer {
   private final Host host;
   private final Followers followers;
   private final LinkCollapse collapse;
+  private final ExpectedWaits waits;
 
   private LeadPreference preference;
   private @Nullable Attempt attempt;
@@ -76,14 +67,13 @@ public final class LeaderTransfer {
   private long commitLag;
   private long progress;
   private long progressedAt;
-  private long linkKeptUpAt;
-  private @Nullable String slowPart;
+  private long reviewedSeqno;
+  private long writtenAt;
 
-  /** A new leader has a backlog and cold code, and may only have inherited too high a load. */
+  /** A new leader's backlog, or that of a hand-over which failed, looks like a narrow link. */
   private long excusedUntil;
 
-  /** Neither of those keeps its process from running, so that is excused more briefly. */
-  private long pausesExcusedUntil;
+  private long retryAt;
 
   public LeaderTransfer(
       ConsensusSettings settings,
@@ -103,6 +93,7 @@ public final class LeaderTransfer {
     this.host = host;
     this.followers = followers;
     collapse = new LinkCollapse(timing, followers, now);
+    waits = new ExpectedWaits(timing, roster, health, followers);
 
     preference = host.leadPreference();
     stayUntil =
@@ -111,14 +102,14 @@ public final class LeaderTransfer {
             : now;
     wellPlacedAt = now;
     reviewedAt = now;
-    linkKeptUpAt = now;
+    writtenAt = now;
+    retryAt = now;
     excusedUntil = now + timing.commitStall();
-    pausesExcusedUntil = now + timing.settle();
   }
 
   /** What makes this leader slow, such as "link" or "disk", or else null. */
   public @Nullable String slowPart() {
-    return slowPart;
+    return collapse.isCertain() ? "link" : health.slowPart();
   }
 
   public boolean suspectsOwnLink() {
@@ -127,6 +118,10 @@ public final class LeaderTransfer {
 
   public boolean handingOver() {
     return attempt != null;
+  }
+
+  public boolean isLeavingAsSlow() {
+    return attempt != null && attempt.cause() == Cause.SLOW;
   }
 
   /** Why it is handing over, such as "its own link is slow". Null if it is not. */
@@ -177,10 +172,8 @@ public final class LeaderTransfer {
   public @Nullable Progress advance(long commitLagNanos, long now) {
     commitLag = commitLagNanos;
     collapse.update(now);
-    long reviewPeriod =
-        health.lacksProcessor()
-            ? timing.waking()
-            : collapse.isCertain() ? timing.heartbeat() : timing.hello();
+    boolean isHeldUp = collapse.isCertain() || health.delayNanos() > timing.movePrice();
+    long reviewPeriod = isHeldUp ? timing.waking() : timing.hello();
     if (attempt == null && now - reviewedAt >= reviewPeriod) {
       reviewedAt = now;
       review(now);
@@ -206,7 +199,7 @@ public final class LeaderTransfer {
       attempt = null;
       stayUntil = Math.max(stayUntil, now + timing.probation());
       excusedUntil = now + timing.settle();
-      pausesExcusedUntil = excusedUntil;
+      retryAt = excusedUntil;
       reviewedAt = now;
     }
     return null;
@@ -236,58 +229,12 @@ public final class LeaderTransfer {
     return successor.couldLead(now) || (late && successor.couldLeadAfterBacklog(now));
   }
 
-  private boolean beginIfSlow(long now) {
-    boolean isPaused = Health.PROCESSOR.equals(slowPart);
-    if (slowPart == null || now < (isPaused ? pausesExcusedUntil : excusedUntil)) {
-      return false;
-    }
-    // A member is slow only beside quicker ones. If most are short of time, so would the next be.
-    if (isPaused
-        && 2 * followers.all().stream().filter(Progress::isSlow).count() > followers.all().size()) {
-      return false;
-    }
-    // Every engine takes the same writes. If two fall behind, the cause is the load, and a follower
-    // that keeps up would no longer do so with a leader's work on top.
-    if (slowPart.equals(Health.ENGINE) && followers.all().stream().anyMatch(Progress::isSlow)) {
-      return false;
-    }
-    followers.all().stream()
-        .filter(follower -> !follower.isSlow() && isWorthAPause(follower, now))
-        .filter(follower -> follower.contact().distance(now) < Contact.FAR)
-        .filter(follower -> !isPaused || isClearlySteadier(follower.contact(), now))
-        .min(bestFirst(now))
-        .ifPresent(best -> begin(best, Cause.SLOW, "its own " + slowPart + " is slow", now));
-    return attempt != null;
-  }
-
-  /**
-   * Where every host withholds time, some member is always having a better moment. So it must have
-   * been paused far less for some seconds, and less still if it is farther from a majority.
-   */
-  private boolean isClearlySteadier(Contact other, long now) {
-    double farther = (double) (other.distance(now) - roster.distance(now)) / timing.lease();
-    return health.lastingPausedShare()
-        > STEADIER_TIMES * other.pausedShare() + Math.max(0, farther);
-  }
-
-  /**
-   * Entries that reach no follower in time, not even a neighbour, are held up at the leader. A
-   * backlog that it inherited is no evidence of that.
-   */
-  private boolean linkIsSlow(long now) {
-    return commitLag > timing.patience()
-        && log.committed().term() == state.term()
-        && followers.all().stream()
-            .allMatch(follower -> follower.receiveLag(now) > timing.patience());
-  }
-
   private void review(long now) {
-    if (!linkIsSlow(now)) {
-      linkKeptUpAt = now;
+    if (log.last().seqno() != reviewedSeqno) {
+      reviewedSeqno = log.last().seqno();
+      writtenAt = now;
     }
-    boolean blamesLink = collapse.isCertain() || now - linkKeptUpAt >= timing.patience();
-    slowPart = blamesLink ? "link" : health.slowPart();
-    if (beginRequested(now) || beginIfSlow(now)) {
+    if (beginRequested(now)) {
       return;
     }
     if (!preference.equals(host.leadPreference())) {
@@ -295,25 +242,49 @@ public final class LeaderTransfer {
       stayUntil = now; // The operator's later wish outranks an earlier transfer.
     }
     String mustGo = reasonToGo();
-    Progress best =
-        followers.all().stream()
-            .filter(follower -> follower.couldLead(now))
-            .filter(follower -> mustGo != null || follower.contact().steady(now))
-            .min(bestFirst(now))
-            .orElse(null);
-    if (best != null && mustGo != null) {
-      begin(best, Cause.OTHER, mustGo, now);
-    } else if (best == null || now < stayUntil || hasRequest(now) || !isBetterPlaced(best, now)) {
+    Progress cure = now < retryAt ? null : best(follower -> isCure(follower, now), now);
+    Progress fit = mustGo == null ? null : best(follower -> follower.couldLead(now), now);
+    Progress placed =
+        best(follower -> follower.couldLead(now) && follower.contact().steady(now), now);
+    if (cure != null) {
+      begin(cure, Cause.SLOW, "its own " + slowPart() + " is slow", now);
+    } else if (mustGo != null && fit != null) {
+      begin(fit, Cause.OTHER, mustGo, now);
+    } else if (placed == null
+        || now < stayUntil
+        || hasRequest(now)
+        || !isBetterPlaced(placed, now)) {
       wellPlacedAt = now;
-    } else if (now - wellPlacedAt >= timing.settle()) {
-      if (rankOf(best, now) < ownRank()) {
-        begin(best, Cause.OTHER, "the operator prefers it", now);
-      } else if (best.contact().neighbour()) {
-        begin(best, Cause.SLOW, "its own machine keeps it from running more often", now);
-      } else {
-        begin(best, Cause.DISTANCE, "that is nearer to a majority", now);
+    } else if (rankOf(placed, now) < ownRank()) {
+      if (now - wellPlacedAt >= timing.settle()) {
+        begin(placed, Cause.OTHER, "the operator prefers it", now);
       }
+    } else if (now - wellPlacedAt >= (isIdle(now) ? timing.settle() : timing.probation())) {
+      begin(placed, Cause.OTHER, "that is nearer to a majority", now);
     }
+  }
+
+  private boolean isCure(Progress follower, long now) {
+    long linkDelay = now >= excusedUntil || commitLag == 0 ? collapse.delayNanos(now) : 0;
+    return waits.isCuredBy(follower, linkDelay, now) && isWorthAPause(follower, now);
+  }
+
+  /**
+   * A distance leaves out the banks that are far from the majority, so a small gain may be none. It
+   * is taken only while the move costs nothing.
+   */
+  private boolean isBetterPlaced(Progress follower, long now) {
+    int rank = rankOf(follower, now);
+    if (rank != ownRank()) {
+      return rank < ownRank();
+    }
+    long least = roster.distance(now) * (isIdle(now) ? 6 : 15) / 40;
+    return !follower.wasSlowWithin(timing.withdrawal(), now)
+        && waits.nearerBy(follower, now) >= Math.max(LEAST_GAIN_NANOS, least);
+  }
+
+  private boolean isIdle(long now) {
+    return now - writtenAt >= timing.patience();
   }
 
   private @Nullable String reasonToGo() {
@@ -323,9 +294,13 @@ public final class LeaderTransfer {
     return health.holdsUpWrites() ? "its storage has stalled" : null;
   }
 
-  private Comparator<Progress> bestFirst(long now) {
-    return Comparator.<Progress>comparingInt(follower -> rankOf(follower, now))
-        .thenComparingLong(follower -> follower.contact().distance(now));
+  private @Nullable Progress best(Predicate<Progress> isWanted, long now) {
+    return followers.all().stream()
+        .filter(isWanted)
+        .min(
+            Comparator.<Progress>comparingInt(follower -> rankOf(follower, now))
+                .thenComparingLong(follower -> follower.contact().distance(now)))
+        .orElse(null);
   }
 
   /** No preference draws the lead to a member that is slow, or was passed over for that. */
@@ -340,30 +315,10 @@ public final class LeaderTransfer {
     return preference.rankOf(state.origin().member());
   }
 
-  private boolean isBetterPlaced(Progress follower, long now) {
-    int rank = rankOf(follower, now);
-    if (rank != ownRank()) {
-      return rank < ownRank();
-    }
-    Contact other = follower.contact();
-    // If a neighbour seems nearer, that is only this member's own load.
-    return other.neighbour()
-        ? health.pausedShare() > SHAKY && !follower.isSlow() && isClearlySteadier(other, now)
-        : other.pausedShare() < Math.max(SHAKY, health.pausedShare())
-            && isClearlyNearer(other, now);
-  }
-
-  private boolean isClearlyNearer(Contact other, long now) {
-    long own = roster.distance(now);
-    return own - other.distance(now) >= Math.max(LEAST_GAIN_NANOS, own * 3 / 20);
-  }
-
   private void begin(Progress successor, Cause cause, String reason, long now) {
     host.note("hands over to " + successor.name() + ": " + reason);
     if (cause == Cause.SLOW) {
       roster.withdraw(now); // Already now, so that the successor never takes it for a relay.
-    } else if (cause == Cause.DISTANCE) {
-      roster.keepDistance(now);
     }
     boolean drains =
         (cause == Cause.OPERATOR || cause == Cause.SLOW) && commitLag > timing.lease() / 2;

@@ -95,6 +95,16 @@ public record Timing(long lease) {
     return lease * 5 / 2;
   }
 
+  /** A leader that cannot commit for this long, though others could, steps down: 1.4 s. */
+  public long commitGap() {
+    return lease * 7 / 2;
+  }
+
+  /** A hand-over delays writes by about this much, so a shorter delay is put up with: 200 ms. */
+  public long movePrice() {
+    return lease / 2;
+  }
+
   /** A member whose disk is this far behind has stalled, and hands over: 2 s. */
   public long diskStall() {
     return lease * 5;
@@ -135,6 +145,11 @@ public record Timing(long lease) {
   /** Machines are compared by how much they were paused in about this long: 4 s. */
   public long pauseMemory() {
     return lease * 10;
+  }
+
+  /** And their worst such spell is remembered for about this long: 10 minutes. */
+  public long spellMemory() {
+    return lease * 1500;
   }
 
   /** How long a member must have been better placed before it is made leader: 2 s. */

@@ -89,6 +89,12 @@ public final class Followers {
     }
   }
 
+  /** Whether a majority without the leader has waited this long for its entries, and only so. */
+  public boolean areAwaitingEntries(long nanos, long now) {
+    return all.stream().filter(f -> f.isVoter() && f.hasAwaitedEntriesFor(nanos, now)).count()
+        >= quorum;
+  }
+
   /** The round trip to the nearest majority, as of the last round of heartbeats. */
   public long commitTrip() {
     return commitTrip;

@@ -118,6 +118,11 @@ final class Inflights {
     return sent;
   }
 
+  /** The same, counting what it has given up on. */
+  long furthestSent() {
+    return Math.max(sent, givenUpThrough);
+  }
+
   long received() {
     return received;
   }

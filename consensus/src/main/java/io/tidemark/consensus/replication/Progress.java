@@ -24,6 +24,9 @@ public final class Progress {
   /** How many leases it then takes for clients to return to it, and for their work to warm it. */
   private static final int WARMING_LEASES = 8;
 
+  /** No link is taken to be slower than this: 4 Mbit/s. */
+  private static final long SLOW_NANOS_PER_BYTE = 2000;
+
   private final Contact contact;
   private final ReplicatedLog log;
   private final Inflights inflights;
@@ -34,6 +37,8 @@ public final class Progress {
   private final LagTimer lag;
   private final LagTimer applyLag;
   private final LagTimer receiveLag;
+  private final LagTimer deliveryLag;
+  private final LagTimer syncLag;
   private final LagTimer watermarkLag;
 
   private Drift drift;
@@ -42,6 +47,7 @@ public final class Progress {
 
   private long heardAt = NEVER;
   private long coldAt = NEVER;
+  private long slowAt = NEVER;
   private long durable;
   private long bootEntry;
   private long anchorTerm;
@@ -55,6 +61,8 @@ public final class Progress {
     applyLag = new LagTimer(timing.heartbeat());
     lag = new LagTimer(timing.heartbeat());
     receiveLag = new LagTimer(timing.heartbeat());
+    deliveryLag = new LagTimer(timing.heartbeat());
+    syncLag = new LagTimer(timing.heartbeat());
     watermarkLag = new LagTimer(timing.heartbeat());
     inflights = new Inflights(contact.name(), log.last().seqno(), settings, now);
     catchUp = new CatchUpLimit(settings, timing);
@@ -88,6 +96,7 @@ public final class Progress {
     }
     latest = ack;
     heardAt = now;
+    slowAt = ack.slow() ? now : slowAt;
     if (ack.aligned()) {
       Check.that(log.contains(ack.last()), "an aligned log is a prefix", ack, log.last());
 
@@ -98,6 +107,8 @@ public final class Progress {
       lag.update(durable, log.last().seqno(), now);
       applyLag.update(ack.applied(), log.last().seqno(), now);
       receiveLag.update(ack.last().seqno(), log.last().seqno(), now);
+      deliveryLag.update(ack.last().seqno(), inflights.furthestSent(), now);
+      syncLag.update(durable, ack.last().seqno(), now);
       watermarkLag.update(ack.applied(), log.committed().seqno(), now);
     } else {
       anchorTerm = ack.last().term();
@@ -260,8 +271,31 @@ public final class Progress {
   }
 
   /** For how long the oldest entry that it has not received has been in the leader's log. */
-  public long receiveLag(long now) {
+  long receiveLag(long now) {
     return receiveLag.behindFor(now);
+  }
+
+  public boolean wasSlowWithin(long nanos, long now) {
+    return now - slowAt < nanos;
+  }
+
+  /**
+   * Whether it answers and its disk keeps up, but an entry has failed to reach it for this long,
+   * and for as long again as its size takes on a slow link.
+   */
+  boolean hasAwaitedEntriesFor(long nanos, long now) {
+    Inflights.Flight awaited = inflights.oldest();
+    return awaited != null
+        && confirmed()
+        && !stalled()
+        && now - inflights.round() < timing.quorumTimeout()
+        && syncLag.behindFor(now) < timing.lease()
+        && deliveryLag.behindFor(now) > nanos + SLOW_NANOS_PER_BYTE * awaited.bytes;
+  }
+
+  /** Whether it answers, and nothing that was sent to it has been on its way for a lease. */
+  public boolean getsEntriesPromptly(long now) {
+    return deliveryLag.behindFor(now) < timing.lease();
   }
 
   /** How much earlier than the latest heartbeat that it has answered a missing entry was sent. */

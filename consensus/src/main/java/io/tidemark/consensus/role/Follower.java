@@ -64,6 +64,7 @@ public final class Follower implements RaftRole {
   private long heardAt;
   private int rank;
   private long leaderCommitted;
+  private long watermarkRoseAt = NEVER;
   private long bootEntry;
   private long leaseSince = NEVER;
   private long leaseUntil = NEVER;
@@ -107,7 +108,7 @@ public final class Follower implements RaftRole {
 
   void onAppend(Append append, long now) {
     peerRepair.onAppend(append, now);
-    leaderCommitted = Math.max(leaderCommitted, append.committed());
+    hearWatermark(append.committed(), now);
     for (LogEntry entry : append.entries()) {
       Check.that(
           entry.term() <= append.term(), "no entry is ahead of its term", entry, append.term());
@@ -116,6 +117,13 @@ public final class Follower implements RaftRole {
       }
     }
     appendWhatFollows();
+  }
+
+  private void hearWatermark(long seqno, long now) {
+    if (seqno > leaderCommitted) {
+      leaderCommitted = seqno;
+      watermarkRoseAt = now;
+    }
   }
 
   void onGapRequest(GapRequest request, long now) {
@@ -143,7 +151,7 @@ public final class Follower implements RaftRole {
     ackDue = true;
     rank = heartbeat.rank();
 
-    leaderCommitted = Math.max(leaderCommitted, heartbeat.committed());
+    hearWatermark(heartbeat.committed(), now);
 
     if (!aligned) {
       aligned = log.alignTo(heartbeat.anchor());
@@ -158,7 +166,9 @@ public final class Follower implements RaftRole {
       longReplay.check(leader, heartbeat.committed(), now);
       appendWhatFollows();
       commitLag.update(log.committed().seqno(), log.last().seqno(), now);
-      backlogged = commitLag.behindFor(now) > timing.backlog();
+      long lag = commitLag.behindFor(now);
+      boolean hasStopped = Math.min(lag, now - watermarkRoseAt) > timing.patience();
+      backlogged = hasStopped || lag > timing.backlog() - timing.patience();
       checkpoint.check(leader, heartbeat.base(), now);
       Grant grant = heartbeat.grant();
       if (grant != null && grant.boot() == state.origin().boot()) {

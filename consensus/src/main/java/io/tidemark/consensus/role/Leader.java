@@ -2,8 +2,8 @@ package io.tidemark.consensus.role;
 
 import io.tidemark.api.TxId;
 import io.tidemark.consensus.contact.Health;
-import io.tidemark.consensus.contact.LagTimer;
 import io.tidemark.consensus.contact.Roster;
+import io.tidemark.consensus.election.CommitStall;
 import io.tidemark.consensus.election.LeaderTransfer;
 import io.tidemark.consensus.host.ConsensusSettings;
 import io.tidemark.consensus.host.Founding;
@@ -50,9 +50,7 @@ public final class Leader implements RaftRole {
 
   private final LeaderTransfer transfer;
   private final Reconfiguration reconfiguration;
-  private final LagTimer commitLag;
-  private long heldByMajority;
-  private long progressedAt;
+  private final CommitStall stall;
 
   Leader(
       ConsensusSettings settings,
@@ -83,8 +81,7 @@ public final class Leader implements RaftRole {
     transfer =
         new LeaderTransfer(settings, state, log, roster, health, host, followers, pinned, now);
     reconfiguration = new Reconfiguration(settings, term, log, roster, followers, heartbeats, host);
-    commitLag = new LagTimer(timing.heartbeat());
-    progressedAt = now;
+    stall = new CommitStall(timing, log, roster, followers, now);
     appendFirstEntries(now);
     host.note("leads term " + term + " from " + new TxId(term, firstSeqno));
   }
@@ -142,20 +139,20 @@ public final class Leader implements RaftRole {
 
   @Override
   public RaftRole advance(long now) {
-    commit(now);
+    long held = commit();
     heartbeats.count();
     if (heartbeats.unansweredFor(now) > timing.quorumTimeout() + roster.allowance(now)) {
       return stepDown("no majority answers", now);
     }
-    commitLag.update(log.committed().seqno(), log.last().seqno(), now);
-    if (now - progressedAt > timing.commitStall()
-        || commitLag.behindFor(now) > timing.commitLag()) {
+    boolean established = log.committed().seqno() >= firstSeqno;
+    stall.update(held, established && now >= leaseUntilNanos() && !health.isStarved(now), now);
+    if (stall.isHopeless(transfer.isLeavingAsSlow(), now)) {
       // For longer than its followers do: the rest may be unable to win without one of those.
       roster.standAside(2 * timing.aside(), now);
       return stepDown("a majority answers, but its entries do not commit", now);
     }
 
-    Progress successor = transfer.advance(commitLag.behindFor(now), now);
+    Progress successor = transfer.advance(stall.lagNanos(now), now);
     if (successor != null) {
       heartbeats.announceLastCommit(now);
       next.voteForSuccessor(new Origin(successor.node(), successor.boot(), null));
@@ -180,16 +177,12 @@ public final class Leader implements RaftRole {
   }
 
   /** Only an entry of its own term is committed by counting copies (Raft 5.4.2). */
-  private void commit(long now) {
+  private long commit() {
     long held = followers.majority(state.durable().seqno(), Progress::durable);
     if (held >= firstSeqno) {
       log.commit(held);
     }
-    // Working off a predecessor's backlog is progress too, though nothing commits until its end.
-    if (held > heldByMajority || log.committed().equals(log.last())) {
-      heldByMajority = Math.max(heldByMajority, held);
-      progressedAt = now;
-    }
+    return held;
   }
 
   /** Appends an entry for each unconfirmed boot. Committing it shows that this term is current. */
@@ -227,7 +220,7 @@ public final class Leader implements RaftRole {
 
   /** More entries would only wait longer, and a successor would have to work them all off. */
   private boolean isBacklogged(long now) {
-    return commitLag.behindFor(now) > timing.backlog();
+    return stall.lagNanos(now) > timing.backlog();
   }
 
   public long beginRead() {

@@ -56,6 +56,9 @@ final class InflightProposals {
   /** TCP mends a lost packet sooner. Copies sent for a mere queue would only make it longer. */
   private static final long LEAST_MARGIN_NANOS = 100_000_000;
 
+  /** A leader that pauses for longer has lost its office anyway. */
+  private static final long LONGEST_PAUSE_NANOS = 600_000_000;
+
   private static final long FIRST_TIMEOUT_NANOS = 250_000_000;
 
   /** A write whose runs from here went stale this often is left to the leader to run. */
@@ -171,11 +174,12 @@ final class InflightProposals {
     return unreceivedBytes < pipeBytes ? null : Gate.LINK;
   }
 
-  /** Whether the leader has gone on speaking for long after a proposal should have reached it. */
+  /** Whether a proposal should long have reached the leader. Its silence may be only a pause. */
   boolean isQueuedOnTheLink() {
     for (Offer offer : sent.values()) {
       if (offer.unreceived != null && offer.term == contact.term()) {
-        return contact.heardNanos() - offer.sentNanos > leastRoundTrip.nanos() + LEAST_MARGIN_NANOS;
+        long shownNanos = Math.max(contact.heardNanos(), contact.nowNanos() - LONGEST_PAUSE_NANOS);
+        return shownNanos - offer.sentNanos > leastRoundTrip.nanos() + LEAST_MARGIN_NANOS;
       }
     }
     return false;

@@ -235,19 +235,6 @@ class ElectionTest {
     assertThat(stuck.status()).isEqualTo(TxStatus.INVALID);
   }
 
-  @Test
-  void aLeaderWhoseEntriesOnlyTrickleOutGivesWayInTheEnd() {
-    var s = new Scenario(3);
-    Machine old = s.leader();
-    s.network.between(List.of(old), s.allBut(old), link -> link.throttle(300));
-    s.clients.start(20 * World.MS);
-
-    s.run(ofSeconds(15));
-    assertThat(s.leader()).isEqualTo(old);
-
-    s.leaderAmong(s.allBut(old));
-  }
-
   /** The rollback drill asks this too, but has to excuse a machine that starves its nodes. */
   @Test
   void aThrottledLeaderKeepsItsLeaseWhileItRunsThousandsOfVersionsAhead() {
@@ -291,9 +278,10 @@ class ElectionTest {
   }
 
   @Test
-  void aLeaderWhoseEntriesOnlyTrickleOutStopsAddingToThem() {
+  void aLeaderWhoseEntriesOnlyTrickleOutToABareMajorityStopsAddingToThem() {
     var s = new Scenario(3);
     Machine old = s.leader();
+    s.allBut(old).getLast().kill();
     s.network.between(List.of(old), s.allBut(old), link -> link.throttle(300));
     s.clients.start(20 * World.MS);
     s.run(ofSeconds(7));

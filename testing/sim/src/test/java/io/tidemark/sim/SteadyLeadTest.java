@@ -1,5 +1,7 @@
 package io.tidemark.sim;
 
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -7,6 +9,7 @@ import io.tidemark.store.window.WindowLimits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A move costs a pause and a cold leader, so the lead stays unless another place is better. */
@@ -83,22 +86,81 @@ class SteadyLeadTest {
         .isLessThan(ofSeconds(1));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aLeaderOnAShakyHostLeavesOnlyForASteadyNeighbour(boolean neighboursAreShaky) {
+  @Test
+  void aLeaderStaysOnAHostThatWithholdsAThirdOfTheTimeBesideCalmOnes() {
     Scenario s = settled(Profile.reference(7));
-    Machine old = s.leader();
     long term = s.term();
 
-    for (Machine shaky : neighboursAreShaky ? s.region("east") : List.of(old)) {
-      for (int i = 0; i < 200; i++) {
-        pauseAt(s, shaky, 100 * i, 12);
+    for (int i = 0; i < 500; i++) {
+      pauseAt(s, s.leader(), 60 * i, 20);
+    }
+    s.run(ofSeconds(30));
+
+    assertThat(s.term()).isEqualTo(term);
+  }
+
+  @Test
+  void aStarvedLeaderWhoseNeighboursAreSlowTooLeavesItsRegionForGood() {
+    Scenario s = settled(Profile.reference(7));
+    var _ = new Traffic(s, 100);
+    long terms = s.count("leads");
+
+    for (Machine starved : s.region("east")) {
+      for (int i = 0; i < 500; i++) {
+        pauseAt(s, starved, 30 * i, 20);
       }
     }
-    s.run(ofSeconds(20));
+    s.run(ofMinutes(2));
 
-    assertThat(s.leader()).isIn(s.region("east"));
-    assertThat(s.term()).isEqualTo(neighboursAreShaky ? term : term + 1);
+    assertThat(s.leader()).isIn(s.region("central"));
+    assertThat(s.count("leads")).isEqualTo(terms + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"central-1, central", "west-1, east"})
+  void underLoadTheLeadReturnsToTheLargestRegionOnlyFromAfar(String chosen, String region) {
+    Scenario s = settled(Profile.reference(7));
+    var _ = s.leader().running().service().transferLeadership(chosen);
+    s.run(ofSeconds(290)); // That transfer holds the lead there for 300.
+    var _ = new Traffic(s, 100);
+
+    s.run(ofSeconds(40));
+
+    assertThat(s.leader()).isIn(s.region(region));
+  }
+
+  @Test
+  void theLeadStaysWhileItsEngineIsBehindButMoves() {
+    Scenario s = settled(Profile.reference(3).withWindow(new WindowLimits(1000, 1 << 30, 64)));
+    long term = s.term();
+    Machine leader = s.leader();
+    leader.stallEngine(true);
+
+    for (int turn = 0; turn < 12; turn++) {
+      var _ = leader.running().storage().store().drain();
+      write(s, leader, 700);
+      for (int i = 0; i < 80; i++) {
+        s.run(ofMillis(10));
+        for (Machine follower : s.allBut(leader)) {
+          var _ = follower.running().storage().store().drain();
+        }
+      }
+    }
+
+    assertThat(s.term()).isEqualTo(term);
+    assertThat(s.limitedBy(leader)).contains("its own storage engine");
+  }
+
+  @Test
+  void theLeadDoesNotGoRoundWhileALoadFillsEveryLinkBetweenRegions() {
+    Scenario s = settled(Profile.reference(3).withInFlightBytes(1 << 16));
+    long terms = s.count("leads");
+    s.network.between(s.allBut(), s.allBut(), link -> link.throttle(20_000));
+
+    s.clients.start(3 * World.MS);
+    s.run(ofSeconds(60));
+
+    assertThat(s.count("leads") - terms).isLessThanOrEqualTo(1);
   }
 
   @ParameterizedTest

@@ -83,7 +83,7 @@ class VotingTest {
   void anIdleLeaderThatHearsNobodyStepsDown() {
     s.isolate(a);
 
-    assertThat(s.await("it steps down", () -> !leads(a))).isLessThan(ofSeconds(3));
+    assertThat(s.await("it steps down", () -> !leads(a))).isLessThan(ofSeconds(1));
   }
 
   @Test
