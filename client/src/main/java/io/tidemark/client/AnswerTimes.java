@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The client takes a <em>look</em> about once a second, and whenever the delay at its home has
  * doubled: it pings the nodes that could be quicker. It moves with a chance that grows with the
- * gain. So all clients leave a sick node at once, small differences even out without a stampede,
+ * gain, to which {@link RecentLooks} add. So all clients leave a sick node at once, small differences even out without a stampede,
  * and equally busy nodes keep their clients. Once all is well again, each client drifts back to its
  * own choice among equals, or every stall would leave them uneven for good. See {@code
  * journal/going-round-slow-nodes.md}.
@@ -46,6 +46,9 @@ final class AnswerTimes {
   /** Its clients then drift away, even to the next region. */
   private static final long BUSY_LEADER_HANDICAP_NANOS = MILLISECONDS.toNanos(100);
 
+  /** So that a node which stays 5 ms slower loses most of its clients in about five looks. */
+  private static final int LASTING_WEIGHT = 2;
+
   /** The chance in each look that a client returns to its favourite, if both are prompt. */
   private static final double RETURN_CHANCE = 0.25;
 
@@ -61,7 +64,7 @@ final class AnswerTimes {
   private static final long LONGEST_AVOIDANCE_NANOS = SECONDS.toNanos(16);
 
   /** What is known of a node that was left is forgotten this long after its avoidance. */
-  private static final long MEMORY_NANOS = SECONDS.toNanos(16);
+  private static final long MEMORY_NANOS = SECONDS.toNanos(32);
 
   /** {@code waitNanos} is what a write took there at the end, without the way. */
   private record Departure(long avoidedUntilNanos, long nextAvoidanceNanos, long waitNanos) {}
@@ -95,6 +98,7 @@ final class AnswerTimes {
   private final RandomGenerator random;
   private final Choice choice;
   private final Map<Link, Departure> departures = new HashMap<>();
+  private final RecentLooks recent = new RecentLooks();
 
   /** The others that were pinged in the look that is open. */
   private final List<Link> asked = new ArrayList<>();
@@ -233,13 +237,37 @@ final class AnswerTimes {
                   <= waitNanos(home) + lagNanos(home) + detourNanos(home, beyond);
       spare = helps ? beyond : null;
     }
+    if (quickest != null || isOver) {
+      remember(home);
+      asked.clear();
+    }
     if (quickest != null) {
       leave(home, Math.min(gainNanos(home, quickest), delayNanos) > URGENT_NANOS);
     }
-    if (quickest != null || isOver) {
-      asked.clear();
-    }
     return quickest;
+  }
+
+  /** Only what was measured is remembered. A node without writes counts as waiting like the home. */
+  private void remember(Link home) {
+    Map<Link, Long> times = new HashMap<>();
+    for (Link link : nodes.links()) {
+      if (hasAnswered(link) && areNeighbours(home, link)) {
+        boolean isTimed = waitNanos(link) > 0 && waitNanos(home) > 0;
+        times.put(link, link.lastTripNanos() + waitNanos(isTimed ? link : home));
+      }
+    }
+    if (times.size() > 1 && hasAnswered(home) && !choice.areWaitsMisleading()) {
+      recent.add(times);
+    }
+  }
+
+  private static boolean areNeighbours(Link one, Link other) {
+    return Math.abs(one.roundTripNanos() - other.roundTripNanos()) < Balancer.NEAR_NANOS;
+  }
+
+  /** A difference that has lasted counts for more than one that a single look has found. */
+  private long lastingGainNanos(Link home, Link other) {
+    return areNeighbours(home, other) ? LASTING_WEIGHT * recent.gainNanos(home, other) : 0;
   }
 
   private @Nullable Link quickest(Link home, boolean isOver, Predicate<Link> wanted) {
@@ -249,7 +277,7 @@ final class AnswerTimes {
       boolean mayTakeMore =
           !leads(link) || (hasRoomBesideLeading(link) && (isOver || waitNanos(link) > 0));
       if (hasAnswered(link) && choice.isFit(link) && mayTakeMore && wanted.test(link)) {
-        long nanos = answerNanos(link, home);
+        long nanos = answerNanos(link, home) - lastingGainNanos(home, link);
         quickest = nanos < leastTimeNanos ? link : quickest;
         leastTimeNanos = Math.min(leastTimeNanos, nanos);
       }
@@ -261,13 +289,14 @@ final class AnswerTimes {
     // A node that commits nothing reports no wait, just as an idle one does.
     boolean seemsToCommit = waitNanos(other) > 0 || other.writesShunnedNanos == 0;
     long gainNanos = gainNanos(home, other);
-    if (mayReturnTo(other) && seemsToCommit && gainNanos > -NOISE_NANOS / 2) {
+    long lastingNanos = lastingGainNanos(home, other);
+    if (mayReturnTo(other) && seemsToCommit && gainNanos + lastingNanos > -NOISE_NANOS / 2) {
       return true;
     }
     long pullNanos = isAvoided(other) ? -URGENT_NANOS : MOST_PULL_NANOS;
     // Between two nodes that both have a queue, only a share of the difference moves.
     long othersDelayNanos = delayNanos - gainNanos - 2 * detourNanos(home, other);
-    return Math.min(gainNanos, delayNanos + pullNanos)
+    return Math.min(gainNanos + (gainNanos > 0 ? lastingNanos : 0), delayNanos + pullNanos)
         > NOISE_NANOS + reluctance * Math.max(SURE_GAIN_NANOS, 4 * othersDelayNanos);
   }
 

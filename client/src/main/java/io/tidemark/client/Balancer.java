@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -52,6 +53,12 @@ final class Balancer implements AnswerTimes.Choice {
   /** A client counts as having a backlog until its writes have found room for this long. */
   private static final long BACKLOG_NANOS = MILLISECONDS.toNanos(200);
 
+  /**
+   * A home that is overdue for longer than this is left. Shorter lateness is mostly the leader's or
+   * this machine's, and moving for it would shuffle the clients faster than looks can sort them.
+   */
+  private static final long STAND_IN_NANOS = MILLISECONDS.toNanos(200);
+
   /** Fewer unanswered writes than this are no backlog, and are better off sharing messages. */
   private static final int SPREAD_WRITES = 32;
 
@@ -82,13 +89,10 @@ final class Balancer implements AnswerTimes.Choice {
 
   private @Nullable Link favourite;
 
-  /** The last home that was left only because its answers were overdue. */
-  private @Nullable Link lateHome;
+  /** Takes the home's new work while its answers are overdue, and others' are not. */
+  private @Nullable Link standIn;
 
-  /**
-   * When the home was last overdue with all others. If it is late just after, it is only second.
-   */
-  private long spreadAtNanos = -BACKLOG_NANOS;
+  private long standInSinceNanos;
 
   private long firstGreetedAtNanos = Alarm.NEVER;
   private boolean heardEnough;
@@ -129,8 +133,11 @@ final class Balancer implements AnswerTimes.Choice {
   void choose() {
     if (sitsOutElection()) {
       best.removeIf(link -> !link.isUsable());
+      standIn = best.contains(standIn) ? standIn : null;
       return;
     }
+    Link formerStandIn = standIn;
+    standIn = null;
     collectUsable(best);
     if (!heardEnough && !best.isEmpty()) {
       firstGreetedAtNanos = Math.min(firstGreetedAtNanos, alarm.now());
@@ -174,14 +181,11 @@ final class Balancer implements AnswerTimes.Choice {
     // If all are overdue then the cluster is slow, and moving would gain nothing. After an election
     // all are, and the first to answer again would get the whole region's clients.
     boolean wasBest = best.contains(home);
-    spreadAtNanos = spreads ? alarm.now() : spreadAtNanos;
     spreads = isCatchingUp() || !narrow(best, link -> !link.isOverdue());
-    if (wasBest && !best.contains(home)) {
-      lateHome = home;
-    } else if (lateHome != null && (spreads || !lateHome.isOverdue())) {
-      boolean isExcused = spreads || alarm.now() - spreadAtNanos < BACKLOG_NANOS;
-      home = isExcused && best.contains(lateHome) ? lateHome : home;
-      lateHome = null;
+    if (wasBest && !best.contains(home) && !joining) {
+      standInSinceNanos = formerStandIn == null ? alarm.now() : standInSinceNanos;
+      standIn = best.contains(formerStandIn) ? formerStandIn : highestRanked();
+      return;
     }
     if (home == null || joining || !best.contains(home)) {
       drawnAtNanos = alarm.now();
@@ -282,12 +286,12 @@ final class Balancer implements AnswerTimes.Choice {
     if (home == null || !home.isUsable() || !heardEnough) {
       return false;
     }
-    Link quicker = times.quickerThan(home);
+    boolean staysLate = standIn != null && alarm.now() - standInSinceNanos > STAND_IN_NANOS;
+    Link quicker = staysLate ? standIn : times.quickerThan(home);
     if (quicker != null) {
       awayInTerm = isAway() || !best.contains(quicker) ? nodes.term() : -1;
       home = quicker;
-      lateHome = null;
-      spreadAtNanos = -BACKLOG_NANOS;
+      standIn = null;
       used = true;
     }
     feedSeats.follow(home);
@@ -338,7 +342,7 @@ final class Balancer implements AnswerTimes.Choice {
       return null;
     }
     used = true;
-    Link link = spreads ? leastBurdened(home) : home;
+    Link link = spreads ? leastBurdened(home) : requireNonNullElse(standIn, home);
     Link detour = isCatchingUp() ? roundBacklogAt(link) : null;
     if (detour != null) {
       return detour;
@@ -439,7 +443,8 @@ final class Balancer implements AnswerTimes.Choice {
       return null;
     }
     used = true;
-    Link usual = home != null && route.kind() == Route.Kind.FEED ? feedSeats.placeFor(home) : home;
+    Link own = standIn == null ? home : standIn;
+    Link usual = own != null && route.kind() == Route.Kind.FEED ? feedSeats.placeFor(own) : own;
     return usual != null && isUnshunned(usual) && !route.avoid().contains(usual.name())
         ? usual
         : nearby(route);

@@ -220,6 +220,25 @@ class SlowNodesTest {
   }
 
   @Test
+  void aNodeThatIsSlowInBurstsLosesItsClientsUntilTheBurstsEnd() {
+    int served = 0;
+    for (int step = 0; step < 800; step++) {
+      // Every half second the leader is late too, which makes each client's home overdue.
+      long allMillis = step % 10 == 0 ? 38 : 20;
+      other.commitNanos = MILLISECONDS.toNanos(allMillis);
+      one.commitNanos = MILLISECONDS.toNanos(allMillis + (random.nextBoolean() ? 0 : 12));
+      write(50);
+      served += step < 400 ? 0 : one.requests.size();
+    }
+    assertThat(served).as("of 40,000").isLessThan(2000);
+
+    one.commitNanos = other.commitNanos;
+    write(30_000);
+    write(2000);
+    assertThat(one.requests).hasSizeGreaterThan(1400);
+  }
+
+  @Test
   void aLoneFollowerSharesItsRegionWithALeaderThatHasRoom() {
     other.kill();
     write(2000);
