@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The client takes a <em>look</em> about once a second, and whenever the delay at its home has
  * doubled: it pings the nodes that could be quicker. It moves with a chance that grows with the
- * gain, to which {@link RecentLooks} add. So all clients leave a sick node at once, small differences even out without a stampede,
- * and equally busy nodes keep their clients. Once all is well again, each client drifts back to its
- * own choice among equals, or every stall would leave them uneven for good. See {@code
- * journal/going-round-slow-nodes.md}.
+ * gain, to which {@link RecentLooks} add. So all clients leave a sick node at once, small
+ * differences even out without a stampede, and equally busy nodes keep their clients. Once all is
+ * well again, each client drifts back to its own choice among equals, or every stall would leave
+ * them uneven for good. See {@code journal/going-round-slow-nodes.md}.
  */
 final class AnswerTimes {
   /** A gain of this much is sure to move a client, if the other node is prompt. */
@@ -247,7 +247,9 @@ final class AnswerTimes {
     return quickest;
   }
 
-  /** Only what was measured is remembered. A node without writes counts as waiting like the home. */
+  /**
+   * Only what was measured is remembered. A node without writes counts as waiting like the home.
+   */
   private void remember(Link home) {
     Map<Link, Long> times = new HashMap<>();
     for (Link link : nodes.links()) {

@@ -80,12 +80,18 @@ public final class Followers {
     return null;
   }
 
-  /** Works out again how long a commit takes on idle links, and whose answers come last in it. */
+  /**
+   * Works out again how long a commit takes on idle links, and whose answers may come last in it.
+   * That includes a near voter which lately has answered no sooner than the far ones.
+   */
   void findDecisive(long now) {
     commitTrip = majorityTrip(_ -> true, now);
+    long slack = settings.timing().ackSlack();
     for (Progress follower : all) {
-      long slack = Math.abs(follower.contact().roundTrip(now) - commitTrip);
-      follower.setDecisive(follower.isVoter() && slack < settings.timing().ackSlack());
+      long soonest = follower.contact().roundTrip(now);
+      long latest = Math.max(soonest, follower.contact().recent().timeout(0));
+      follower.setDecisive(
+          follower.isVoter() && soonest - commitTrip < slack && commitTrip - latest < slack);
     }
   }
 

@@ -10,8 +10,10 @@ import io.tidemark.log.LogOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -284,14 +286,39 @@ class RelayTest {
   @ParameterizedTest
   @ValueSource(strings = {"east-2", "central-1"})
   void oneReplicaWhoseLinksAllLagSlowsNoCommit(String name) {
-    Consumer<Scenario> lag =
-        s -> {
-          List<Machine> one = List.of(s.machine(name));
-          s.network.between(one, s.cluster.machines(), link -> link.delayBy(15 * World.MS));
-          s.network.between(s.cluster.machines(), one, link -> link.delayBy(15 * World.MS));
-        };
+    assertThat(measure(name + " lags", SEVEN, s -> delay(s, name, 15)).median()).isLessThan(15);
+  }
 
-    assertThat(measure(name + " lags", SEVEN, lag).median()).isLessThan(15);
+  /** With central-1 late too, each commit needs the neighbour that is late in bursts. */
+  @Test
+  void aNeighbourThatIsOftenLateIsNotLeftToAcknowledgeAtLeisure() {
+    var s = new Scenario(SEVEN, 1);
+    s.cluster.machines().forEach(Machine::fitQuickDisk);
+    s.await("east leads", s.leader().running().service().transferLeadership("east-1")::isDone);
+    Machine leader = s.leader();
+    delay(s, "central-1", 15);
+    var random = new Random(1);
+    var seqnos = new ArrayList<Long>();
+    long[] waitedMillis = new long[4000];
+    for (int millis = 0; millis < waitedMillis.length; millis++) {
+      if (millis % 10 == 0) {
+        delay(s, "east-2", random.nextInt(4) == 0 ? 0 : 9);
+      }
+      s.clients.write(leader.running(), List.of(s.clients.newMove()));
+      s.run(ofMillis(1));
+      var status = leader.running().replicaStatus();
+      seqnos.add(status.applied().seqno());
+      waitedMillis[millis] = seqnos.stream().filter(n -> n > status.committed().seqno()).count();
+    }
+
+    double meanMillis = Arrays.stream(waitedMillis).skip(2000).average().orElseThrow();
+    assertThat(meanMillis).as("the floor is 20").isLessThan(21);
+  }
+
+  private static void delay(Scenario s, String name, int millis) {
+    List<Machine> one = List.of(s.machine(name));
+    s.network.between(one, s.cluster.machines(), link -> link.delayBy(millis * World.MS));
+    s.network.between(s.cluster.machines(), one, link -> link.delayBy(millis * World.MS));
   }
 
   @Test
