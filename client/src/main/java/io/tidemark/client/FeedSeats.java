@@ -13,10 +13,9 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * The nodes from which this client's feeds come. A feed is told to move to its {@linkplain
- * #placeFor place} at once if its node is lost, has proved slow, lags or is farther away. It
- * follows to a follower that is only as good a little later, so feeds are shared as evenly as the
- * writes are. Belongs to the loop.
+ * The nodes from which this client's feeds come. A feed is told to move to its {@linkplain #placeFor
+ * place} at once if its node is lost or far behind. Otherwise it follows a little later, unless its
+ * own node is the better one, so feeds are shared as evenly as the writes are. Belongs to the loop.
  */
 final class FeedSeats {
   private static final long LAG_NANOS = AnswerTimes.SURE_GAIN_NANOS / 2;
@@ -30,8 +29,14 @@ final class FeedSeats {
   /** Most nodes that seem lost have only paused, and speak again within this time. */
   private static final long LOST_NANOS = MILLISECONDS.toNanos(200);
 
-  /** Writes change nodes at every stall, and a feed follows only a change that has lasted. */
-  private static final long APART_NANOS = MILLISECONDS.toNanos(3000);
+  /**
+   * Writes change nodes at every stall, and a feed follows only a change that has lasted. A move
+   * costs it the pages on their way and two round trips, which a busy feed is slow to make up.
+   */
+  private static final long APART_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** A feed does not wait for that on a node that lags by so much more. */
+  private static final long URGENT_LAG_NANOS = MILLISECONDS.toNanos(500);
 
   private static final class Seat {
     final Link link;
@@ -117,9 +122,7 @@ final class FeedSeats {
       Seat seat = seats.get(i);
       boolean isApart = !seat.link.equals(place);
       seat.apartSinceNanos = isApart ? Math.min(seat.apartSinceNanos, alarm.now()) : Alarm.NEVER;
-      if (isApart
-          && (isLost(seat.link)
-              || (shouldLeave(seat, place, home) && alarm.isDue(seat.stayUntilNanos)))) {
+      if (isApart && (isLost(seat.link) || shouldLeave(seat, place, home))) {
         seats.remove(i).given.complete(null);
       }
     }
@@ -130,7 +133,13 @@ final class FeedSeats {
   }
 
   private boolean shouldLeave(Seat seat, Link place, Link home) {
-    Link link = seat.link;
+    boolean isUrgent = lostNanos(seat.link, place) > URGENT_LAG_NANOS;
+    return (isUrgent || alarm.isDue(seat.apartSinceNanos + APART_NANOS))
+        && isWorthAMove(seat.link, place, home)
+        && alarm.isDue(seat.stayUntilNanos);
+  }
+
+  private boolean isWorthAMove(Link link, Link place, Link home) {
     if (isSlower(link, place) || (!place.equals(home) && link.region().equals(home.region()))) {
       return true;
     }
@@ -138,10 +147,7 @@ final class FeedSeats {
       // A home that only stands in for nearer nodes draws no feed by being near.
       return lostNanos(link, place) >= 0 && !hasNearer(home, any -> true);
     }
-    return !isBeyond(place, link)
-        && !isSlower(place, link)
-        && !leads(place)
-        && alarm.isDue(seat.apartSinceNanos + APART_NANOS);
+    return !isBeyond(place, link) && !isSlower(place, link) && !leads(place);
   }
 
   private boolean leads(Link link) {

@@ -81,9 +81,29 @@ class FeedSeatsTest {
     write(150);
     east.forEach(Node::resume);
 
-    write(2000);
+    write(1500);
 
-    assertThat(banks.stream().mapToInt(bank -> bank.opened).sum()).isZero();
+    assertThat(moves()).isZero();
+  }
+
+  @Test
+  void feedsStayWhileTheirWritesGoFromNodeToNodeButLeaveOneThatIsFarBehind() {
+    for (int turn = 0; turn < 20; turn++) {
+      Node slow = east.get(1 + turn % 2);
+      slow.reportLag(200);
+      write(400);
+      slow.reportLag(0);
+    }
+    assertThat(moves()).isLessThan(4 * banks.size());
+
+    east.getLast().reportLag(1000);
+    write(400);
+
+    assertThat(feeds()).doesNotContainKey("n3");
+  }
+
+  private int moves() {
+    return banks.stream().mapToInt(bank -> bank.opened).sum();
   }
 
   private List<Node> region(String region, int oneWayMillis, String... names) {
