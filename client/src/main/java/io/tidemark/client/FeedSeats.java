@@ -13,9 +13,10 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * The nodes from which this client's feeds come. A feed is told to move to its {@linkplain #placeFor
- * place} at once if its node is lost or far behind. Otherwise it follows a little later, unless its
- * own node is the better one, so feeds are shared as evenly as the writes are. Belongs to the loop.
+ * The nodes from which this client's feeds come. A feed is told to move to its {@linkplain
+ * #placeFor place} at once if its node is lost or far behind. Otherwise it follows a little later,
+ * unless its own node is the better one, so feeds are shared as evenly as the writes are. Belongs
+ * to the loop.
  */
 final class FeedSeats {
   private static final long LAG_NANOS = AnswerTimes.SURE_GAIN_NANOS / 2;

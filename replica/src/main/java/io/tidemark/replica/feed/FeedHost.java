@@ -26,6 +26,15 @@ public interface FeedHost extends Deadlines {
   <T> CompletableFuture<T> run(Lane lane, Supplier<T> work);
 
   /**
+   * The same, for a page from the shared tail that shows only a part of it. The busiest such feeds
+   * need several pages for each one of the others', and would lose the tail if all took turns. So
+   * the rearmost should go first.
+   */
+  default <T> CompletableFuture<T> keepUp(long passedSeqno, Supplier<T> work) {
+    return run(Lane.TAIL, work);
+  }
+
+  /**
    * The same, for a read of this node's log by a feed that shows only a part of it. Such feeds
    * share what they decode only while they are close together, so the rearmost should go first.
    *

@@ -103,11 +103,12 @@ final class FeedLog {
       Consumer<CompletableFuture<?>> onLongWait) {
     TxId committed = replica.replicaStatus().committed();
     if (!host.hasRoom()) {
-      return inMemory(new Found(Origin.PAUSED, List.of(), committed), use);
+      return host.run(Lane.TAIL, () -> use.apply(new Found(Origin.PAUSED, List.of(), committed)));
     }
     List<DecodedSpan> shared = archiveOnly ? null : tail.after(after, selection);
     if (shared != null) {
-      return inMemory(new Found(Origin.TAIL, shared, committed), use);
+      Supplier<T> page = () -> use.apply(unlessPaused(new Found(Origin.TAIL, shared, committed)));
+      return isExport() ? host.run(Lane.TAIL, page) : host.keepUp(after.passedSeqno(), page);
     }
     Supplier<CompletableFuture<T>> archived =
         () -> {
@@ -161,10 +162,6 @@ final class FeedLog {
   private static <T> CompletableFuture<T> orElse(
       CompletableFuture<Optional<T>> local, Supplier<CompletableFuture<T>> other) {
     return local.thenCompose(used -> used.map(CompletableFuture::completedFuture).orElseGet(other));
-  }
-
-  private <T> CompletableFuture<T> inMemory(Found found, Function<Found, T> use) {
-    return host.run(Lane.TAIL, () -> use.apply(unlessPaused(found)));
   }
 
   /** The caller's other feeds may have filled its share while this one waited for a thread. */

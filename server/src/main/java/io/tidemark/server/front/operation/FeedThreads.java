@@ -49,6 +49,11 @@ record FeedThreads(
   }
 
   @Override
+  public <T> CompletableFuture<T> keepUp(long passedSeqno, Supplier<T> work) {
+    return Tasks.runRanked(caller.account().liveFeeds(), () -> passedSeqno, work);
+  }
+
+  @Override
   public <T> CompletableFuture<T> catchUp(
       LongSupplier rank, Consumer<CompletableFuture<?>> onWait, Supplier<T> work) {
     return Tasks.runRanked(

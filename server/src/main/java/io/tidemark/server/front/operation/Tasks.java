@@ -5,11 +5,13 @@ import io.tidemark.server.front.admission.FairPool;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Futures on the fair pools. */
 final class Tasks {
@@ -22,13 +24,15 @@ final class Tasks {
   /** Runs the task in the lane once {@code ready} has completed, or fails as overloaded. */
   static <T> CompletableFuture<T> run(
       CompletableFuture<?> ready, FairPool.Lane lane, Supplier<T> task) {
-    return ready.thenApplyAsync(
-        _ -> task.get(),
-        work -> {
-          if (!lane.offer(work, System.nanoTime())) {
-            throw overloaded("reads");
-          }
-        });
+    return ready.thenApplyAsync(_ -> task.get(), queueing(lane, null));
+  }
+
+  private static Executor queueing(FairPool.Lane lane, @Nullable LongSupplier rank) {
+    return work -> {
+      if (!lane.offer(work, System.nanoTime(), rank)) {
+        throw overloaded("reads");
+      }
+    };
   }
 
   /**
@@ -82,9 +86,15 @@ final class Tasks {
     return result;
   }
 
+  /** Like {@link #run}, for a task with a rank. */
+  static <T> CompletableFuture<T> runRanked(
+      FairPool.Lane lane, LongSupplier rank, Supplier<T> task) {
+    return now().thenApplyAsync(_ -> task.get(), queueing(lane, rank));
+  }
+
   /**
-   * Like {@link #run}, for a task with a rank. {@code onWait} is given a future that ends when the
-   * task begins, or when the pool has begun nothing for this long.
+   * The same, and {@code onWait} is given a future that ends when the task begins, or when the pool
+   * has begun nothing for this long.
    */
   static <T> CompletableFuture<T> runRanked(
       FairPool.Lane lane,
@@ -94,18 +104,16 @@ final class Tasks {
       Supplier<T> task) {
     var begun = new CompletableFuture<Boolean>();
     CompletableFuture<T> result =
-        now()
-            .thenApplyAsync(
-                _ -> {
-                  begun.complete(true);
-                  return task.get();
-                },
-                work -> {
-                  if (!lane.offer(work, System.nanoTime(), rank)) {
-                    begun.complete(false);
-                    throw overloaded("reads");
-                  }
-                });
+        runRanked(
+            lane,
+            rank,
+            () -> {
+              begun.complete(true);
+              return task.get();
+            });
+    if (result.isDone()) {
+      begun.complete(false); // It was refused, or has run already.
+    }
     CompletableFuture<Boolean> wait = begun.copy();
     failIfPoolStands(lane, patience, begun, wait);
     onWait.accept(wait);
