@@ -64,6 +64,11 @@ final class Decoder {
     return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
+  /** Whether the number that was just read, and is not zero, is a padded one. */
+  boolean wasPadded() {
+    return bytes[position - 1] == 0;
+  }
+
   /** The text at the end, or null if there is none. */
   @Nullable String rest() {
     return position == bytes.length

@@ -61,6 +61,12 @@ final class Encoder {
     return this;
   }
 
+  /** The same number with one byte more than it needs, which marks it for a reader who looks. */
+  Encoder paddedNumber(long number) {
+    number(number).bytes[size - 1] |= (byte) 0x80;
+    return blank(1);
+  }
+
   Bytes finish(@Nullable String text) {
     byte[] tail = text == null ? Bytes.EMPTY.array() : text.getBytes(UTF_8);
     byte[] value = Arrays.copyOf(bytes, size + tail.length);

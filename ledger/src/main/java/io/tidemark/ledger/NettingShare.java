@@ -71,9 +71,22 @@ public record NettingShare(
       List<Netting.Leg> legs,
       @Nullable String message) {
     for (int from = 0; from == 0 || from < legs.size(); from += ROW_LEGS) {
-      Bytes value = encode(tx, party, netting, rowOf(legs, from), message);
+      boolean endsFull = from + ROW_LEGS == legs.size();
+      Bytes value = encode(tx, party, netting, rowOf(legs, from), endsFull, message);
       Origin.append(tx, Tables.NETTINGS, Keys.bank(party), value);
     }
+  }
+
+  /**
+   * Whether the next row may have more of this row's share. A full row that is its share's last has
+   * a padded count of legs, except from release 0.5.0.
+   */
+  static boolean mayGoOn(Bytes key, Bytes value) {
+    Decoder in = Origin.decoder(value);
+    Origin.decode(key, requireNonNull(Keys.segment(key, 0)).length() + 1, in);
+    in.skipReference();
+    in.skipName(); // The currency.
+    return in.number() == ROW_LEGS && !in.wasPadded();
   }
 
   /**
@@ -105,9 +118,10 @@ public record NettingShare(
       String party,
       Netting netting,
       List<Netting.Leg> legs,
+      boolean endsFull,
       @Nullable String message) {
-    Encoder out =
-        Origin.encode(tx, party, netting.reference()).name(netting.currency()).number(legs.size());
+    Encoder out = Origin.encode(tx, party, netting.reference()).name(netting.currency());
+    out = endsFull ? out.paddedNumber(legs.size()) : out.number(legs.size());
     for (Netting.Leg leg : legs) {
       out = out.localPart(leg.account()).number(leg.amount());
     }

@@ -82,6 +82,7 @@ public final class ReferenceSearch {
     private final List<Netting.Leg> legs = new ArrayList<>();
     private long rows = 1;
     private long legBytes;
+    private boolean mayGoOn;
     private @Nullable Boolean moreLegs;
 
     Hit(Match first, SearchCursor before) {
@@ -93,11 +94,11 @@ public final class ReferenceSearch {
       }
     }
 
-    /** Takes a row if it goes on with this share, as one does that follows a full row of it. */
+    /** Takes a row if it goes on with this share, as one does that follows any but its last. */
     boolean join(Match row, long number) {
       if (row.legs() == null
           || number != before.number() + rows
-          || legs.size() != rows * NettingShare.ROW_LEGS
+          || !mayGoOn
           || !row.withLegs(List.of(), null).equals(first.withLegs(List.of(), null))) {
         return false;
       }
@@ -196,10 +197,12 @@ public final class ReferenceSearch {
         int number = RecordKey.number(row.key());
         Match match =
             before > at.passed() || number >= at.number() ? match(each.table(), row) : null;
-        if (match != null
-            && hits.size() <= Queries.PAGE_ROWS
-            && (hits.isEmpty() || !hits.get(hits.size() - 1).join(match, number))) {
-          hits.add(new Hit(match, at.at(before, number)));
+        if (match != null && hits.size() <= Queries.PAGE_ROWS) {
+          if (hits.isEmpty() || !hits.get(hits.size() - 1).join(match, number)) {
+            hits.add(new Hit(match, at.at(before, number)));
+          }
+          hits.get(hits.size() - 1).mayGoOn =
+              match.legs() != null && NettingShare.mayGoOn(row.key(), row.value());
         }
       }
       at = at.at(part.through(), 0);

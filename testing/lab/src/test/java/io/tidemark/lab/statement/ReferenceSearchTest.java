@@ -8,7 +8,6 @@ import io.tidemark.api.Json;
 import io.tidemark.api.Principal;
 import io.tidemark.api.Role;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
 import io.tidemark.ledger.Batch;
 import io.tidemark.ledger.Capture;
 import io.tidemark.ledger.Entry;
@@ -237,16 +236,16 @@ class ReferenceSearchTest {
     assertThat(matches(AUDITOR, "rent")).map(Match::legs).containsExactly(own, theirs, own, theirs);
   }
 
-  @Test
-  @KnownIssue(value = "A search can give two nettings as one", failsWith = "the matches")
-  void twoNettingsOfOnePartyStayApartThoughTheFirstFillsItsRows() {
+  @ParameterizedTest
+  @ValueSource(ints = {64, 128, 640})
+  void twoNettingsOfOnePartyStayApartThoughTheFirstFillsItsRows(int count) {
     start(new MemoryEngine(), 300);
     List<Netting.Leg> legs =
-        IntStream.range(0, 64).mapToObj(i -> new Netting.Leg("a/1", i % 2 * 2 - 1)).toList();
+        IntStream.range(0, count).mapToObj(i -> new Netting.Leg("a/1", i % 2 * 2 - 1)).toList();
     var net = new Batch.Call(Ledger.NET, new Netting("EUR", legs, null, "rent"));
     var _ = ledger.call(member("a"), Ledger.BATCH, new Batch(List.of(net, net)));
 
-    assertThat(matches(member("a"), "rent")).as("the matches").hasSize(2);
+    assertThat(matches(member("a"), "rent")).map(Match::legs).containsExactly(legs, legs);
   }
 
   @Test
