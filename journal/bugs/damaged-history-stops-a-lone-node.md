@@ -21,7 +21,7 @@ The database kept one exception as its verdict, without the file. So it could te
 - A table of the history never counts. The engine gives up the runs in it and all before them, and the file then goes like any expired one.
 - Any other file counts only while it is in use. What a compaction or a move kept of it has passed its checksums.
 - RocksDB stops all writes when a compaction meets damage, and the engine joins small tables of the history. So it now checks those first.
-- If a table of the history is missing, the state does not open. The repair then takes the node's own rows.
+- A table that is missing at a start got [a fix of its own](history-table-that-cannot-open.md).
 
 A replaced value in a file of values still counts as damage until that file goes, since the same file holds live values. A lone node rebuilds its state from its own rows for that, as before.
 

@@ -7,7 +7,7 @@ import com.google.common.hash.Hashing;
 import io.tidemark.api.TxId;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
-import io.tidemark.store.engine.rocks.files.Checkpoints;
+import io.tidemark.store.engine.rocks.files.LostHistory;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
@@ -170,7 +170,7 @@ final class StoreFolder implements AutoCloseable {
           "has a damaged " + COMMITTED + "; delete that to open the state unchecked");
     }
     recorded = new TxId(record.getLong(), record.getLong());
-    TxId found = Checkpoints.headOf(database).position();
+    TxId found = LostHistory.positionDespite(database);
     if (found.seqno() < recorded.seqno()) {
       throw refusal(
           root,

@@ -33,6 +33,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import io.tidemark.store.engine.rocks.files.LostHistory;
 import java.util.function.Predicate;
 
 /** The engine that a node runs: RocksDB without its write-ahead log, plus undo records. */
@@ -431,7 +433,18 @@ public final class RocksEngine implements Engine {
   }
 
   private OpenState openState(Path path, long memoryBytes, Consumer<TxId> announce) {
-    Database database = GuardedOpening.open(path, () -> new Database(path, memoryBytes));
+    Supplier<Database> opener = () -> new Database(path, memoryBytes);
+    try {
+      return stateOf(GuardedOpening.open(path, opener), memoryBytes, announce);
+    } catch (EngineException e) {
+      if (!LostHistory.explains(e, path)) {
+        throw e;
+      }
+      return stateOf(LostHistory.open(path, opener), memoryBytes, announce);
+    }
+  }
+
+  private OpenState stateOf(Database database, long memoryBytes, Consumer<TxId> announce) {
     try {
       return new OpenState(
           database,

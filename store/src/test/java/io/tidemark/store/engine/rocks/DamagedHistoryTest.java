@@ -1,5 +1,6 @@
 package io.tidemark.store.engine.rocks;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,7 +9,11 @@ import com.google.common.primitives.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.known.KnownIssue;
+import io.tidemark.store.embedded.EmbeddedStore;
+import io.tidemark.store.engine.rocks.db.Database;
+import io.tidemark.store.engine.rocks.files.LostHistory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import io.tidemark.store.data.Space;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Column;
@@ -19,6 +24,8 @@ import io.tidemark.store.history.History;
 import io.tidemark.store.os.Libc;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import io.tidemark.api.procedure.Table;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -157,9 +164,6 @@ class DamagedHistoryTest {
   }
 
   @Test
-  @KnownIssue(
-      value = "A state does not open without a table of its history",
-      failsWith = "the opening without the table")
   void aTableOfTheHistoryThatIsMissingAtAStartOnlyShortensThat() throws IOException {
     rewrite(Rig.BALANCES, 4, 20_000);
     Path table = fileWithMiddleValueOf(1);
@@ -170,6 +174,150 @@ class DamagedHistoryTest {
     rig.settle();
 
     assertHistoryBeginsAt(2, table);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30, 60, 200, 500, 900, 1100, 1300, 2000})
+  void soDoesOneThatIsDamagedNearItsEnd(int bytesBefore) throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    Path table = fileWithMiddleValueOf(1);
+    rig.engine.close();
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[bytes.length - bytesBefore] ^= 1;
+    Files.write(table, bytes);
+
+    rig.restart();
+    rig.settle();
+
+    for (TxId kept : versions.subList(2, versions.size())) {
+      assertThat(new History(rig.engine).digest(kept))
+          .isEqualTo(new History(rig.model).digest(kept));
+    }
+    assertThat(rig.engine.damage()).isEmpty();
+  }
+
+  /** A start opens only some of the tables, and RocksDB's error for this damage names none. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 18})
+  void soDoesOneWithDamagedProperties(int version) throws IOException {
+    rig.engine.state().database().endCompactions();
+    rewrite(Rig.BALANCES, 20, 20_000);
+    Path table = fileWithMiddleValueOf(version);
+    rig.engine.close();
+    byte[] bytes = Files.readAllBytes(table);
+    bytes[Bytes.indexOf(bytes, "merge.operator".getBytes(UTF_8))] = 'a';
+    Files.write(table, bytes);
+
+    rig.restart();
+    assertThatThrownBy(() -> rig.read(versions.get(version), Rig.BALANCES, "k2"));
+    rig.settle();
+
+    assertHistoryBeginsAt(version + 1, table);
+  }
+
+  @Test
+  void theLossOfSeveralTablesOutlastsACrashRightAfterTheStart() throws IOException {
+    rewrite(Rig.BALANCES, 5, 20_000);
+    List<Path> tables = List.of(fileWithMiddleValueOf(0), fileWithMiddleValueOf(2));
+    Path crashed = rig.filesOnDisk(temp.resolve("crashed")).resolve("db");
+    for (Path table : tables) {
+      Files.delete(crashed.resolve(table.getFileName()));
+    }
+
+    try (var _ = LostHistory.open(crashed, () -> openDatabase(crashed))) {
+      copyAsAtACrash(crashed, temp.resolve("again/db"));
+    }
+
+    assertOpensFrom(3, temp.resolve("again"));
+  }
+
+  @Test
+  void aCrashBeforeTheOldestVersionHasRisenTakesTheOpeningBack() throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    Path table = fileWithMiddleValueOf(1);
+    rig.engine.close();
+    Files.delete(table);
+    Path files = table.getParent();
+
+    LostHistory.open(
+            files,
+            () -> {
+              openDatabase(files).close();
+              copyAsAtACrash(files, temp.resolve("again/db"));
+              return openDatabase(files);
+            })
+        .close();
+
+    assertOpensFrom(2, temp.resolve("again"));
+  }
+
+  @Test
+  void noHistoryIsGivenUpIfTheRowsDoNotOpenEither() throws IOException {
+    rewrite(Rig.BALANCES, 4, 20_000);
+    Path table = fileWithMiddleValueOf(1);
+    var rows = new ColumnFiles(rig.engine.state().database(), Column.SMALL);
+    Path ofRows =
+        table.resolveSibling(
+            DataFiles.nameOf(rows.levels().stream().flatMap(List::stream).findAny().orElseThrow()));
+    rig.engine.close();
+    Files.move(table, temp.resolve("history"));
+    Files.move(ofRows, temp.resolve("rows"));
+    Path files = table.getParent();
+
+    assertThatThrownBy(() -> LostHistory.open(files, () -> openDatabase(files)))
+        .isInstanceOf(EngineException.class);
+    Files.move(temp.resolve("history"), table);
+    Files.move(temp.resolve("rows"), ofRows);
+
+    assertOpensFrom(0, rig.folder);
+  }
+
+  @Test
+  void anEmbeddedStoreOpensWithoutATableOfItsHistory() throws IOException {
+    Path root = temp.resolve("embedded");
+    var table = Table.of("rows", Table.Layout.SMALL);
+    var key = io.tidemark.api.Bytes.utf8("key");
+    for (int round = 0; round < 3; round++) {
+      try (var store = EmbeddedStore.open(root, table)) {
+        store.put(table, key, io.tidemark.api.Bytes.ofLong(round));
+      }
+    }
+    Path files = root.resolve("db");
+    List<String> history;
+    try (var database = Database.openDamaged(files)) {
+      history =
+          new ColumnFiles(database, Column.UNDO)
+              .levels().stream().flatMap(List::stream).map(DataFiles::nameOf).toList();
+    }
+    Files.delete(files.resolve(history.getFirst()));
+
+    try (var store = EmbeddedStore.open(root, table)) {
+      assertThat(store.get(table, key).asLong()).isEqualTo(2);
+    }
+  }
+
+  private static Database openDatabase(Path files) {
+    return new Database(files, Rig.SMALLEST.memoryBytes());
+  }
+
+  private static void copyAsAtACrash(Path files, Path target) {
+    try (var all = Files.walk(files)) {
+      Files.createDirectories(target.getParent());
+      for (Path each : all.toList()) {
+        Files.copy(each, target.resolve(files.relativize(each)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void assertOpensFrom(int version, Path folder) {
+    try (var engine = RocksEngine.open(folder, Rig.SMALLEST.withHistory(Duration.ofHours(1), 1 << 30))) {
+      assertThat(engine.oldest()).isEqualTo(version == 0 ? TxId.ZERO : versions.get(version));
+      for (TxId kept : versions.subList(version, versions.size())) {
+        assertThat(new History(engine).digest(kept)).isEqualTo(new History(rig.model).digest(kept));
+      }
+    }
   }
 
   private static EngineException errorInReading(Path file) {

@@ -123,7 +123,7 @@ public record ColumnFiles(Database database, Column column) {
   private boolean isSound(SstFileMetaData table) {
     String name = DataFiles.nameOf(table);
     try {
-      DataFiles.check(database.folder().resolve(name), OptionalInt.empty(), _ -> {});
+      DataFiles.check(database.folder().resolve(name), DataFiles.decode(table.fileChecksum()), _ -> {});
       return true;
     } catch (EngineException e) {
       if (e.kind() == EngineException.Kind.DAMAGED && database.files().containsKey(name)) {

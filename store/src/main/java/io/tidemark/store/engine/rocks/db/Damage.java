@@ -140,7 +140,7 @@ public final class Damage {
   }
 
   /** The name of the file that an error speaks of, or {@link #UNNAMED}. */
-  static String fileOf(EngineException found) {
+  public static String fileOf(EngineException found) {
     var name = DATA_FILE.matcher(String.valueOf(found.getMessage()));
     return name.find() ? name.group(1) : UNNAMED;
   }

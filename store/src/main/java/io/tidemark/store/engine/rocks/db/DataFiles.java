@@ -194,7 +194,7 @@ public final class DataFiles {
     }
   }
 
-  private static OptionalInt decode(byte @Nullable [] checksum) {
+  static OptionalInt decode(byte @Nullable [] checksum) {
     return checksum == null || checksum.length != Integer.BYTES
         ? OptionalInt.empty()
         : OptionalInt.of(Ints.fromByteArray(checksum));

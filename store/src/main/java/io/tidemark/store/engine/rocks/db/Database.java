@@ -8,6 +8,7 @@ import io.tidemark.store.engine.Refusals;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -135,12 +136,31 @@ public final class Database implements AutoCloseable {
           throw DataFiles.badlyStored(failure);
         }
         requireSoundNewFiles(failure);
-        damage.note(failure, rocks::getLiveFilesMetaData);
+        damage.note(located(failure), rocks::getLiveFilesMetaData);
       }
       throw failure;
     } finally {
       gate.unlockRead(stamp);
     }
+  }
+
+  /** RocksDB names no file for damaged properties. The history's would pass for those of rows. */
+  private EngineException located(EngineException failure) {
+    if (Damage.fileOf(failure).equals(Damage.UNNAMED) && !EngineFailures.mayPass(failure)) {
+      for (LiveFileMetaData table : rocks.getLiveFilesMetaData()) {
+        if (Arrays.equals(table.columnFamilyName(), Column.UNDO.storedName())) {
+          Path file = folder.resolve(DataFiles.nameOf(table));
+          try (SstFileReader reader = newFileReader(Column.UNDO)) {
+            reader.open(file.toString());
+          } catch (RocksDBException e) {
+            if (String.valueOf(failure.getMessage()).endsWith(String.valueOf(e.getMessage()))) {
+              return EngineFailures.of(e, file);
+            }
+          }
+        }
+      }
+    }
+    return failure;
   }
 
   /** Lets a test fail any step that needs RocksDB, by throwing. */

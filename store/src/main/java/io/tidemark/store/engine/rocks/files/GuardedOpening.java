@@ -11,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * reach, so that it is not believed once an earlier release has gone on without it.
  */
 public final class GuardedOpening {
-  private interface Opener {
+  interface Opener {
     Database open() throws IOException;
   }
 
@@ -41,8 +42,10 @@ public final class GuardedOpening {
 
   private final Path folder;
   private final Path links;
+  private final Consumer<Database> lastStep;
 
-  private GuardedOpening(Path folder, ReachFile reached) {
+  private GuardedOpening(Path folder, ReachFile reached, Consumer<Database> lastStep) {
+    this.lastStep = lastStep;
     this.folder = folder;
     this.links = folder.resolve(PREFIX + reached.sequence());
   }
@@ -52,7 +55,7 @@ public final class GuardedOpening {
     ReachFile reached = ReachFile.ifSound(folder).orElse(null);
     try {
       if (reached != null) {
-        new GuardedOpening(folder, reached).takeBack();
+        new GuardedOpening(folder, reached, _ -> {}).takeBack();
       }
     } catch (IOException e) {
       throw EngineFailures.ofReading(e, folder);
@@ -62,10 +65,12 @@ public final class GuardedOpening {
   /** Throws {@code DAMAGED}, and leaves the files as they were, if their list is too old. */
   public static Database open(Path folder, Supplier<Database> opener) {
     ReachFile reached = ReachFile.ifSound(folder).orElse(null);
-    if (reached == null) {
-      return opener.get();
-    }
-    var guard = new GuardedOpening(folder, reached);
+    return reached == null ? opener.get() : open(folder, reached, opener::get, _ -> {});
+  }
+
+  /** The last step is made on the database that has passed, and is taken back with the opening. */
+  static Database open(Path folder, ReachFile reached, Opener opener, Consumer<Database> lastStep) {
+    var guard = new GuardedOpening(folder, reached, lastStep);
     try {
       guard.takeBack();
       Predicate<Database> isRecent =
@@ -73,7 +78,7 @@ public final class GuardedOpening {
       for (int tries = 0; tries < TRIES; tries++) {
         Database database = guard.tryChecked(opener, isRecent);
         if (database == null) {
-          database = guard.tryOpen(opener::get, isRecent);
+          database = guard.tryOpen(opener, isRecent);
         }
         if (database != null) {
           return database;
@@ -91,14 +96,14 @@ public final class GuardedOpening {
   }
 
   /** Null if there is no checked list, or if it is of no use, as when a release has ignored it. */
-  private @Nullable Database tryChecked(Supplier<Database> opener, Predicate<Database> isRecent)
+  private @Nullable Database tryChecked(Opener opener, Predicate<Database> isRecent)
       throws IOException {
     CheckedList checked = CheckedList.in(folder).orElse(null);
     if (checked == null) {
       return null;
     }
     Predicate<Database> isChecked = isRecent.and(checked::vouchesFor);
-    Database newest = tryOpen(opener::get, isChecked);
+    Database newest = tryOpen(opener, isChecked);
     if (newest != null) {
       return newest;
     }
@@ -106,7 +111,7 @@ public final class GuardedOpening {
       return tryOpen(
           () -> {
             checked.reinstate(folder);
-            return opener.get();
+            return opener.open();
           },
           isChecked.and(this::hasItsFiles));
     } catch (NoSuchFileException _) {
@@ -132,6 +137,7 @@ public final class GuardedOpening {
     try {
       database = opener.open();
       if (isRight.test(database)) {
+        lastStep.accept(database);
         dropLinks();
         stands = true;
       }
