@@ -28,4 +28,4 @@ Suspecting a missing number beside `@JsonAnySetter` was undone. It failed every 
 
 **Failed try.** The first form of this fix left out `@JsonMerge`, which enters a deserializer by another method. A comparison of 27 annotated shapes with release 0.5.0 showed it.
 
-**What is left.** Two fields that swap names, and a rename beside `@JsonAnySetter`, look the same as sound changes. A class that is inner and not static is not checked, since Jackson builds it only through its own deserializer.
+**What is left.** Two fields that swap names look the same as a sound change. Inner classes and `@JsonAnySetter` have [a page of their own](extras-hide-a-renamed-field.md).

@@ -22,7 +22,7 @@ A field counts only if every type to which the run bound the row skipped it. Wha
 
 **Cost.** Each run looks up one thread-local. A run that skipped a field parses the rows that it replaces once more. A field that was dropped without a declaration now fails the rewrite until it is declared.
 
-**What is left.** A client's own transaction, a blind write, and `Json.readKnown` are not checked. A read on another thread and a class that is inner and not static are known issues. A getter's field that a later version stores for real looks the same as a getter whose rule has changed.
+**What is left.** A client's own transaction, a blind write, and `Json.readKnown` are not checked. [A second fix](older-version-erases-in-more-ways.md) has closed the other ways.
 
 **Failed try.** The first form counted names at any depth, and took a getter's field for a skipped one. A second tester showed that removing a line with `getTotal()` from an order then failed, and that ten other ways still erased a field.
 `RowShape` now compares paths, and finds what was read inside a larger value. A look at the row as a map no longer excuses the run. Seven of the ten are refused.

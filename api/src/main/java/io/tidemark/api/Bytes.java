@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.tidemark.api.json.StoredReads;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -17,8 +18,21 @@ public final class Bytes implements Comparable<Bytes> {
 
   private final byte[] data;
 
+  /** The run that got these bytes from the store, which learns how any thread decodes them. */
+  final @Nullable StoredReads source;
+
   private Bytes(byte[] data) {
+    this(data, null);
+  }
+
+  private Bytes(byte[] data, @Nullable StoredReads source) {
     this.data = data;
+    this.source = source;
+  }
+
+  /** For the store: an equal value, as it is handed to a run of a procedure. */
+  public Bytes handedTo(@Nullable StoredReads run) {
+    return new Bytes(data, run);
   }
 
   /** Takes the array without copying it. The caller must never change it afterwards. */
@@ -91,7 +105,7 @@ public final class Bytes implements Comparable<Bytes> {
   }
 
   public Bytes slice(int from, int to) {
-    return new Bytes(Arrays.copyOfRange(data, from, to));
+    return new Bytes(Arrays.copyOfRange(data, from, to), source);
   }
 
   public Bytes concat(Bytes tail) {

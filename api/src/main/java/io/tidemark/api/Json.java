@@ -131,7 +131,7 @@ public final class Json {
    * code throws is thrown as it is.
    */
   public static <T> T read(Bytes json, Class<T> type) {
-    return StoredReads.noting(json.array(), type, () -> read(json, type, Strictness.EXACT));
+    return readNoting(json, type, Strictness.EXACT);
   }
 
   /** Like {@link #read}, and refuses NaN and the infinities, which would slip through checks. */
@@ -157,7 +157,11 @@ public final class Json {
    *     type's, as after a rename
    */
   public static <T> T readStored(Bytes json, Class<T> type) {
-    return StoredReads.noting(json.array(), type, () -> read(json, type, Strictness.STORED));
+    return readNoting(json, type, Strictness.STORED);
+  }
+
+  private static <T> T readNoting(Bytes json, Class<T> type, Strictness strictness) {
+    return StoredReads.noting(json.array(), json.source, type, () -> read(json, type, strictness));
   }
 
   /** Like {@link #readStored} with no checks, for a format whose names never change. */

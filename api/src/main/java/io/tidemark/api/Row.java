@@ -1,5 +1,6 @@
 package io.tidemark.api;
 
+import io.tidemark.api.json.StoredReads;
 import org.jspecify.annotations.Nullable;
 
 /** A key, its value, and the transaction that last wrote it. */
@@ -10,6 +11,11 @@ public record Row(Bytes key, Bytes value, TxId version) {
       throw new VersionNotYetKnown();
     }
     return version;
+  }
+
+  /** For the store: an equal row, as it is handed to a run of a procedure. */
+  public Row handedTo(StoredReads run) {
+    return new Row(key, value.handedTo(run), version);
   }
 
   // The generated methods would read the field, and so pass by the check above.

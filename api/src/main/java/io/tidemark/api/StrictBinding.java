@@ -58,10 +58,7 @@ final class StrictBinding extends BeanDeserializerModifier {
     if (usual instanceof MapEntryDeserializer) {
       return new KeyedMap(usual); // Or its key would count among those of a map around it.
     }
-    // Jackson builds an inner class only through its own deserializer.
-    return usual instanceof BeanDeserializerBase && !bean.isNonStaticInnerClass()
-        ? new WholeObject(usual, bean)
-        : usual;
+    return usual instanceof BeanDeserializerBase ? new WholeObject(usual, bean) : usual;
   }
 
   @Override

@@ -20,6 +20,9 @@ import com.fasterxml.jackson.databind.util.NameTransformer;
 import com.fasterxml.jackson.databind.util.TokenBuffer;
 import io.tidemark.api.json.Strictness;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
+import com.fasterxml.jackson.databind.util.ClassUtil;
+import com.fasterxml.jackson.databind.deser.impl.InnerClassProperty;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -80,6 +83,28 @@ final class WholeObject extends DelegatingDeserializer {
     return new WholeObject(usual, dropped, takesAnyField, isUnwrapped);
   }
 
+  /** Builds a field of an inner class from its owner, which Jackson omits behind this wrapper. */
+  @Override
+  public void resolve(DeserializationContext context) throws JsonMappingException {
+    super.resolve(context);
+    if (!(getDelegatee() instanceof BeanDeserializerBase type)) {
+      return;
+    }
+    for (Iterator<SettableBeanProperty> fields = type.properties(); fields.hasNext(); ) {
+      SettableBeanProperty field = fields.next();
+      Class<?> part = field.getType().getRawClass();
+      if (field.getValueDeserializer() instanceof WholeObject
+          && handledType().equals(ClassUtil.getOuterClass(part))) {
+        for (Constructor<?> constructor : part.getConstructors()) {
+          if (List.of(constructor.getParameterTypes()).equals(List.of(handledType()))) {
+            constructor.setAccessible(true);
+            type.replaceProperty(field, new InnerClassProperty(field, constructor));
+          }
+        }
+      }
+    }
+  }
+
   @Override
   public JsonDeserializer<?> createContextual(
       DeserializationContext context, @Nullable BeanProperty field) throws JsonMappingException {
@@ -101,7 +126,7 @@ final class WholeObject extends DelegatingDeserializer {
     return bind(parser, context, null);
   }
 
-  /** For a field that is merged into the value which its owner's constructor gave it. */
+  /** For a field of an inner class, or one that is merged into the value which it has already. */
   @Override
   public Object deserialize(JsonParser parser, DeserializationContext context, Object into)
       throws IOException {
@@ -142,7 +167,8 @@ final class WholeObject extends DelegatingDeserializer {
     context.setAttribute(Tally.class, outer);
 
     count(type, read, tally, context);
-    if (into == null && context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)) {
+    boolean isMerged = into != null && !ClassUtil.isNonStaticInnerClass(handledType());
+    if (!isMerged && context.isEnabled(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)) {
       for (SettableBeanProperty field : tally.missing) {
         // Jackson checks only those of a constructor.
         if (isAtStart && field.getType().isPrimitive() && !(field instanceof CreatorProperty)) {
@@ -152,13 +178,17 @@ final class WholeObject extends DelegatingDeserializer {
     }
     List<String> foreign = new ArrayList<>(read.names());
     foreign.removeAll(tally.accepted);
-    if (judges && !tally.takesAnyField && !foreign.isEmpty()) {
-      var fields = new ForeignFields(type, read, value, context);
-      if (strictness == Strictness.ARGUMENTS) {
-        fields.refuseUnknown(foreign, tally.fields);
-      } else {
-        fields.noteSkipped(foreign, strictness == Strictness.STORED ? tally.missing : List.of());
-      }
+    if (!judges || foreign.isEmpty()) {
+      return value;
+    }
+    if (strictness != Strictness.ARGUMENTS) {
+      new ForeignFields(type, read, value, context)
+          .noteSkipped(
+              foreign,
+              strictness == Strictness.STORED ? tally.missing : List.of(),
+              tally.takesAnyField);
+    } else if (!tally.takesAnyField) {
+      new ForeignFields(type, read, value, context).refuseUnknown(foreign, tally.fields);
     }
     return value;
   }

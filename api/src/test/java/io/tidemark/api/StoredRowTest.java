@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -96,16 +97,61 @@ class StoredRowTest {
     }
   }
 
-  record TakesTheRest(String to, long fee, @JsonAnySetter Map<String, Object> rest) {}
+  record TakesTheRest(String to, long cents, @JsonAnySetter Map<String, Object> rest) {}
+
+  record GainedAFee(String to, @JsonAlias({}) long fee, @JsonAnySetter Map<String, Object> rest) {}
 
   @Test
-  void aTypeThatTakesAnyFieldMayGainOne() {
-    assertThat(Json.readStored(ROW, TakesTheRest.class))
-        .isEqualTo(new TakesTheRest("b", 0, Map.of("amount", 700)));
+  void aTypeThatTakesAnyFieldMayGainOneThatIsDeclaredOrUnlikeItsExtras() {
+    assertThat(Json.readStored(ROW, GainedAFee.class))
+        .isEqualTo(new GainedAFee("b", 0, Map.of("amount", 700)));
+    assertThat(Json.readStored(json("{'to':'b','note':'rent'}"), TakesTheRest.class))
+        .isEqualTo(new TakesTheRest("b", 0, Map.of("note", "rent")));
   }
 
   record RenamedBesideTheRest(
-      String to, @Nullable Long cents, @JsonAnySetter Map<String, Object> rest) {}
+      String to, @Nullable Long cents, @JsonAnySetter @JsonAnyGetter Map<String, Object> rest) {}
+
+  @Test
+  void aTypeReadsItsOwnRowWithANullAndAnExtra() {
+    var own = new RenamedBesideTheRest("b", null, Map.of("amount", 700));
+
+    assertThat(Json.write(own)).isEqualTo(ROW);
+    assertThat(Json.readStored(ROW, RenamedBesideTheRest.class)).isEqualTo(own);
+  }
+
+  static final class Owner {
+    @SuppressWarnings("ClassCanBeStatic") // That it is not is the point.
+    public class Payment {
+      public String to = "";
+      public long cents;
+    }
+
+    @SuppressWarnings("ClassCanBeStatic")
+    public class WithOldGetter {
+      public long cents;
+
+      public long getAmount() {
+        return cents;
+      }
+    }
+
+    public @Nullable Payment payment;
+    public @Nullable WithOldGetter other;
+  }
+
+  @Test
+  void anInnerClassIsCheckedLikeAnyOther() {
+    Bytes sound = json("{'payment':{'to':'b','cents':7},'other':{'cents':8,'amount':8}}");
+
+    assertThat(Json.write(Json.readStored(sound, Owner.class))).isEqualTo(sound);
+    for (String row : List.of("{'payment':{'to':'b','amount':7}}", "{'other':{'amount':7}}")) {
+      assertThatThrownBy(() -> Json.readStored(json(row), Owner.class))
+          .hasMessageContainingAll("has the field \"amount\"", "not its field \"cents\"");
+    }
+    assertThatThrownBy(() -> Json.readArguments(json("{'payment':{'to':'b'}}"), Owner.class))
+        .hasMessageContaining("cents is missing");
+  }
 
   @Test
   @KnownIssue(value = "A rename looks like an extra and a new field", failsWith = "the refusal")
@@ -135,7 +181,8 @@ class StoredRowTest {
         OldGetter.class,
         HiddenGetter.class,
         ConvertingGetter.class,
-        BoxedGetter.class
+        BoxedGetter.class,
+        TakesTheRest.class
       })
   void aRenamedFieldIsAnError(Class<?> type) {
     assertThatThrownBy(() -> Json.readStored(ROW, type))

@@ -44,6 +44,7 @@ public final class Catalog implements Catalogs {
   private final Map<String, List<EventType>> events = new HashMap<>();
   private final Set<String> expected = new HashSet<>();
   private final Set<String> audited = new HashSet<>();
+  private final Set<ClassLoader> newestJars = new HashSet<>();
   private final TablePast past = new TablePast();
 
   /** Why each of these plain tables takes no write now. */
@@ -100,6 +101,13 @@ public final class Catalog implements Catalogs {
       }
       catalog.sweeps.addAll(application.sweeps());
       catalog.events.put(name, soundEvents(application));
+    }
+
+    /** Says of a served application that no later version of it has run. */
+    public void noteNewest(Application application) {
+      if (application instanceof ContextLoader.Owner owner) {
+        catalog.newestJars.add(owner.loader());
+      }
     }
 
     /** A table that its application has given up. Only admins and auditors can still read it. */
@@ -271,6 +279,11 @@ public final class Catalog implements Catalogs {
   /** The context class loader for a procedure's code. Null if it is on the class path. */
   public @Nullable ClassLoader loaderOf(String procedure) {
     return procedureLoaders.get(procedure);
+  }
+
+  /** Whether a class is known to be of the latest version of its application that has run. */
+  public boolean isOfNewestJar(Class<?> type) {
+    return newestJars.contains(type.getClassLoader());
   }
 
   public boolean hasProcedure(String name) {

@@ -111,7 +111,7 @@ final class RecordCodec implements JsonCodec {
         LeftToJackson.unless(strictness.isLenient() && knowsEveryField);
         hasSkipped = true;
         if (strictness == Strictness.STORED && in.kind(name + 1) != Kind.NULL) {
-          StoredReads.noteSkipped(in.text(name));
+          StoredReads.noteSkipped(in.text(name), StoredReads.Loss.LEFT_OUT);
         }
       } else {
         LeftToJackson.unless((given & (1L << index)) == 0);

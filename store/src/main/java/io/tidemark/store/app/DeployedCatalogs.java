@@ -245,7 +245,7 @@ public final class DeployedCatalogs implements Catalogs {
     }
     var catalog = new Catalog.Builder();
     builtIn.forEach(application -> catalog.serve(application, StoredTable::new));
-    deployments.forEach((name, deployment) -> addActive(catalog, name, deployment, declarations));
+    deployments.forEach((name, deployment) -> addActive(catalog, name, deployment, declarations, snapshot));
     library
         .holdings()
         .listed()
@@ -270,7 +270,8 @@ public final class DeployedCatalogs implements Catalogs {
       Catalog.Builder catalog,
       String name,
       Deployment deployment,
-      Map<String, Declaration> declarations) {
+      Map<String, Declaration> declarations,
+      Snapshot snapshot) {
     if (deployment.active().equals(Deployment.NONE)) {
       return;
     }
@@ -281,6 +282,9 @@ public final class DeployedCatalogs implements Catalogs {
       deployment.procedures().forEach(procedure -> catalog.withholdProcedure(procedure, reason));
       catalog.withholdEvents(name, reason);
       return;
+    }
+    if (!Tenures.hasGoneBackTo(name, deployment.active(), snapshot)) {
+      code.parts().forEach(catalog::noteNewest);
     }
     for (Application part : code.parts()) {
       catalog.serve(

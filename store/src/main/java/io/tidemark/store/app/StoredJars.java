@@ -67,7 +67,9 @@ public final class StoredJars {
       Limits.require("the size of a version's jars", bytes, VERSION_BYTES);
     }
     Set<String> loose = dropOldVersions(tx);
-    set(tx, VERSIONS, version.name(), Json.write(version));
+    if (!version.equals(find(tx, version.name()))) { // One that is deployed again is no newer.
+      set(tx, VERSIONS, version.name(), Json.write(version));
+    }
     version.pieces().forEach(piece -> set(tx, UPLOADS, piece, null));
     deleteUnneededPieces(tx, loose);
     Deployment.beginEpoch(tx);
@@ -90,6 +92,15 @@ public final class StoredJars {
   public static @Nullable StoredVersion find(Reader state, String version) {
     Bytes row = state.get(VERSIONS, Bytes.utf8(version));
     return row == null ? null : decode(row);
+  }
+
+  /** Whether another version of the application was stored after this one. */
+  static boolean hasLaterThan(String application, String version, Reader state) {
+    return versions(state).stream()
+            .sorted(Comparator.comparing(Row::version))
+            .dropWhile(row -> !row.key().asUtf8().equals(version))
+            .skip(1)
+            .anyMatch(row -> decode(row.value()).applications().contains(application));
   }
 
   /** Puts a jar together, and refuses it unless it has its hash. */

@@ -45,6 +45,9 @@ final class Tenures {
   /** Before an application's name: when a release that leaves no marks last changed it. */
   private static final String UNMARKED = "unmarked/";
 
+  /** Before an application's name: the named version was made active after a later one came. */
+  private static final String BACK = "back/";
+
   private record Mark(String application, String version) {}
 
   /** Null for a plain table. */
@@ -158,6 +161,14 @@ final class Tenures {
 
   static void noteChecked(String application, String version, StoredTransaction tx) {
     tx.put(TABLE, Bytes.utf8(CHECKED + application), Json.write(new Mark(application, version)));
+  }
+
+  static void noteGoingBack(String application, String version, StoredTransaction tx) {
+    tx.put(TABLE, Bytes.utf8(BACK + application), Json.write(new Mark(application, version)));
+  }
+
+  static boolean hasGoneBackTo(String application, String version, Reader state) {
+    return new Mark(application, version).equals(find(BACK + application, state));
   }
 
   static void forgetChecks(Transaction tx) {

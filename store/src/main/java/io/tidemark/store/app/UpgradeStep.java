@@ -119,6 +119,10 @@ record UpgradeStep(
 
   private void activate(ApplicationVersion code) {
     noteWhatEnds(code.parts());
+    if (!next().version().equals(now.active())
+        && StoredJars.hasLaterThan(application, next().version(), tx)) {
+      Tenures.noteGoingBack(application, next().version(), tx);
+    }
     if (code.hasIndexes()) {
       Tenures.noteChecked(application, next().version(), tx);
     }

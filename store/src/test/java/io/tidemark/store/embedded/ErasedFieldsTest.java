@@ -17,8 +17,16 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
-import io.tidemark.known.KnownIssue;
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import java.util.function.Function;
 import java.util.List;
+import java.util.ArrayList;
+import java.util.Objects;
+import com.fasterxml.jackson.annotation.JsonBackReference;
+import com.fasterxml.jackson.annotation.JsonManagedReference;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -194,6 +202,121 @@ class ErasedFieldsTest {
         });
   }
 
+  record Kind(String kind) {}
+
+  record Filed(String kind, Older card) {}
+
+  @Test
+  void aLookAtTheRowsHeadHidesNoLossInItsBody() {
+    assertRefused(
+        LARGE,
+        within("{\"kind\":\"card\",\"card\":", "}"),
+        tx -> {
+          var _ = Json.readStored(tx.get(LARGE, KEY), Kind.class);
+          rewriting(LARGE, Filed.class).accept(tx);
+        });
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
+  @JsonSubTypes({@JsonSubTypes.Type(Debit.class), @JsonSubTypes.Type(Credit.class)})
+  sealed interface Card {}
+
+  record Debit(long used) implements Card {}
+
+  record Credit(long used, long frozen) implements Card {}
+
+  record Purse(List<Card> cards) {}
+
+  @Test
+  void norDoesANewElementOfAnotherTypeThatHasTheField() {
+    assertRefused(
+        LARGE,
+        Bytes.utf8("{\"cards\":[{\"kind\":\"Debit\",\"used\":1,\"frozen\":50}]}"),
+        tx -> {
+          Card first = Json.readStored(tx.get(LARGE, KEY), Purse.class).cards().getFirst();
+          tx.put(LARGE, KEY, Json.write(new Purse(List.of(first, new Credit(1, 2)))));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"[", "{", "{\0", "[1]", " ", "a prefix that has more than thirty-two bytes"})
+  void theRowMayStandAmongAnyOtherBytes(String other) {
+    assertRefused(
+        LARGE,
+        within(other, other),
+        tx -> {
+          Bytes json = tx.get(LARGE, KEY).slice(other.length(), other.length() + ROW.length());
+          Bytes card = Json.write(Json.readStored(json, Older.class));
+          tx.put(LARGE, KEY, Bytes.utf8(other + card.asUtf8() + other));
+        });
+  }
+
+  @Test
+  void aRowWithBlanksAroundItIsKeptToo() {
+    assertRefused(LARGE, within(" ", "\n"), rewriting(LARGE, Older.class));
+  }
+
+  @Test
+  void aMoveIsRefusedThoughItChangesTheRowOrTakesOnlyAPart() {
+    assertRefused(
+        LARGE,
+        ROW,
+        tx -> {
+          tx.put(SETTINGS, KEY, Json.write(new Closed(new Older(older(tx).owner(), 9), "lost")));
+          tx.delete(LARGE, KEY);
+        });
+    assertRefused(
+        LARGE,
+        within("{\"kind\":\"card\",\"card\":", "}"),
+        tx -> {
+          tx.put(SETTINGS, KEY, Json.write(Json.readStored(tx.get(LARGE, KEY), Filed.class).card()));
+          tx.delete(LARGE, KEY);
+        });
+  }
+
+  @Test
+  void aRowMayMoveAsItIsBesideANewOne() {
+    store.put(LARGE, KEY, ROW);
+
+    store.update(
+        tx -> {
+          tx.put(INDEXED, KEY, Json.write(new Older(older(tx).owner(), 0)));
+          tx.put(SETTINGS, KEY, tx.get(LARGE, KEY));
+          tx.delete(LARGE, KEY);
+        });
+
+    assertThat(store.get(SETTINGS, KEY)).isEqualTo(ROW);
+  }
+
+  static final class Bill {
+    public long rate = 2;
+    @JsonManagedReference public List<Item> items = new ArrayList<>();
+  }
+
+  static final class Item {
+    public long price = 3;
+    public @Nullable String note;
+    @JsonBackReference public @Nullable Bill bill;
+
+    public long getTotal() {
+      return price * Objects.requireNonNull(bill).rate;
+    }
+  }
+
+  @Test
+  void anObjectWhoseGetterNeedsItsOwnerMayBeReadAndRemoved() {
+    store.put(LARGE, KEY, Bytes.utf8("{\"rate\":2,\"items\":[{\"price\":3,\"total\":6}]}"));
+
+    store.update(
+        tx -> {
+          Bill bill = Json.readStored(tx.get(LARGE, KEY), Bill.class);
+          bill.items.clear();
+          tx.put(LARGE, KEY, Json.write(bill));
+        });
+
+    assertThat(store.get(LARGE, KEY)).isEqualTo(Json.write(new Bill()));
+  }
+
   @Test
   void anObjectWithAGetterMayBeRemoved() {
     store.put(LARGE, KEY, Json.write(new Basket(List.of(new Line(1), new Line(2)))));
@@ -218,22 +341,44 @@ class ErasedFieldsTest {
   }
 
   @Test
-  @KnownIssue(value = "Jackson reads an inner class only by itself", failsWith = "the stored row")
   void aPartThatIsAnInnerClassKeepsItsFields() {
-    assertStays(within("{\"card\":", "}"), rewriting(LARGE, Outer.class));
+    assertRefused(LARGE, within("{\"card\":", "}"), rewriting(LARGE, Outer.class));
+  }
+
+  private static <T> T onAnotherThread(Bytes row, Class<T> type) {
+    var value = new FutureTask<>(() -> Json.readStored(row, type));
+    Thread.ofPlatform().start(value);
+    return Futures.getUnchecked(value);
+  }
+
+  @ParameterizedTest
+  @FieldSource("TABLES")
+  void aRowThatIsDecodedOnAnotherThreadKeepsItsFields(Table table) {
+    List<Function<Transaction, Bytes>> reads =
+        List.of(
+            tx -> tx.get(table, KEY),
+            tx -> tx.get(table, KEY).slice(0, ROW.length()),
+            tx -> tx.scan(table, KeyRange.ALL, 10).getFirst().value());
+
+    for (Function<Transaction, Bytes> read : reads) {
+      assertRefused(
+          table,
+          ROW,
+          tx -> tx.put(table, KEY, Json.write(onAnotherThread(read.apply(tx), Older.class))));
+    }
   }
 
   @Test
-  @KnownIssue(value = "Nothing ties another thread's read to the run", failsWith = "the stored row")
-  void aRowThatIsDecodedOnAnotherThreadKeepsItsFields() {
-    assertStays(
-        ROW,
+  void anotherThreadMayShowThatTheRunKnowsTheField() {
+    store.put(LARGE, KEY, ROW);
+
+    store.update(
         tx -> {
-          Bytes row = tx.get(LARGE, KEY);
-          var card = new FutureTask<>(() -> Json.readStored(row, Older.class));
-          Thread.ofPlatform().start(card);
-          tx.put(LARGE, KEY, Json.write(Futures.getUnchecked(card)));
+          long used = onAnotherThread(tx.get(LARGE, KEY), Newer.class).used();
+          tx.put(LARGE, KEY, Json.write(new Newer(older(tx).owner(), used, null)));
         });
+
+    assertThat(store.get(LARGE, KEY)).isEqualTo(Json.write(new Older("ada", 1)));
   }
 
   record NeverFrozen(String owner, long used) {
@@ -243,9 +388,66 @@ class ErasedFieldsTest {
   }
 
   @Test
-  @KnownIssue(value = "A stored field passes for a getter's output", failsWith = "the stored row")
   void aGetterDoesNotOverwriteAFieldThatALaterVersionStores() {
-    assertStays(ROW, rewriting(LARGE, NeverFrozen.class));
+    assertRefused(LARGE, ROW, rewriting(LARGE, NeverFrozen.class));
+  }
+
+  @JsonIgnoreProperties(value = "frozen", allowGetters = true)
+  record Deriving(String owner, long used) {
+    public long getFrozen() {
+      return used;
+    }
+  }
+
+  @Test
+  void aGetterThatIsDeclaredMayChangeItsRule() {
+    store.put(LARGE, KEY, ROW);
+
+    store.update(rewriting(LARGE, Deriving.class));
+
+    assertThat(store.get(LARGE, KEY)).isEqualTo(Json.write(new Newer("ada", 1, 1L)));
+  }
+
+  record Tagged(List<String> tags) {
+    public String getLabel() {
+      return String.join(", ", tags);
+    }
+
+    public String[] getAll() {
+      return tags.toArray(String[]::new);
+    }
+  }
+
+  @Test
+  void aGetterMayGiveItsElementsInAnotherOrder() {
+    store.put(
+        LARGE,
+        KEY,
+        Bytes.utf8("{\"tags\":[\"a\",\"b\"],\"label\":\"b, a\",\"all\":[\"b\",\"a\"]}"));
+
+    store.update(rewriting(LARGE, Tagged.class));
+
+    assertThat(store.get(LARGE, KEY)).isEqualTo(Json.write(new Tagged(List.of("a", "b"))));
+  }
+
+  record Carrying(
+      String owner, long used, @JsonAnySetter @JsonAnyGetter Map<String, Object> rest) {}
+
+  static final class Swallowing {
+    public String owner = "";
+    public long used;
+
+    @JsonAnySetter
+    public void pass(String name, Object value) {}
+  }
+
+  @Test
+  void aTypeThatTakesAnyFieldMustWriteItBack() {
+    assertRefused(LARGE, ROW, rewriting(LARGE, Swallowing.class));
+
+    store.update(rewriting(LARGE, Carrying.class));
+
+    assertThat(store.get(LARGE, KEY)).isEqualTo(ROW);
   }
 
   @Test

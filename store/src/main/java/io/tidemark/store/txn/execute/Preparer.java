@@ -534,6 +534,9 @@ public final class Preparer {
       Operation operation, TransactionContext context, Snapshot snapshot, RunningCall.Kind kind) {
     Object returned = null;
     try (var bound = new StoredReads(kind != RunningCall.Kind.QUERY)) {
+      if (kind != RunningCall.Kind.QUERY) {
+        context.noteBindingsIn(bound);
+      }
       switch (operation) {
         case Operation.Call call ->
             returned = call(context.procedure(call.procedure()), call, context, kind);
@@ -547,7 +550,8 @@ public final class Preparer {
       List<StoredReads.Read> reads = bound.soFar();
       if (!reads.isEmpty()) {
         ReadWriteSet run = context.readWriteSet();
-        ErasedFields.requireNone(reads, run.accesses(), run::replacedBy);
+        ErasedFields.requireNone(
+            reads, type -> context.catalog().isOfNewestJar(type), run.accesses(), run::replacedBy);
       }
     } catch (RuntimeException e) {
       context.requireIntact();

@@ -1,6 +1,9 @@
 package io.tidemark.store.txn.execute;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.RateLimiter;
+import io.tidemark.api.json.StoredReads;
+import java.util.ArrayList;
 import io.tidemark.api.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.KeyRange;
@@ -83,6 +86,7 @@ final class TransactionContext implements StoredTransaction {
   private final boolean hasForecast;
   private final Thread thread = Thread.currentThread();
   private @Nullable Reader rights;
+  private @Nullable StoredReads bindings;
   private Preparer.@Nullable RetiredRecords retiredRecords;
   private @Nullable Catalog catalog;
   private @Nullable JsonDocument arguments;
@@ -122,6 +126,11 @@ final class TransactionContext implements StoredTransaction {
     this.readWriteSet = new ReadWriteSet(snapshot, reads, predicted, time);
     this.hasForecast = !predicted.isEmpty();
     this.requestId = request.requestId();
+  }
+
+  /** Ties the rows that the run gets to its notes, whichever thread then decodes them. */
+  void noteBindingsIn(StoredReads notes) {
+    bindings = notes;
   }
 
   void findRightsIn(Reader state) {
@@ -358,7 +367,7 @@ final class TransactionContext implements StoredTransaction {
       byte[] value =
           readWriteSet.seesNoSettingsIn(stored) ? null : stored.read(readWriteSet::value, key);
       isHalfDone = false;
-      return value == null ? null : Bytes.wrap(value);
+      return value == null ? null : Bytes.wrap(value).handedTo(bindings);
     } catch (RuntimeException e) {
       throw failed(e);
     }
@@ -731,7 +740,10 @@ final class TransactionContext implements StoredTransaction {
       }
     }
     isHalfDone = false;
-    return rows;
+    StoredReads notes = bindings;
+    return notes == null
+        ? rows
+        : new ArrayList<>(Lists.transform(rows, row -> row.handedTo(notes)));
   }
 
   /** Notes an exception of an operation. The first one decides the outcome. */
