@@ -4,11 +4,6 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
-import com.fasterxml.jackson.databind.node.BooleanNode;
-import io.tidemark.api.json.StoredReads.Loss;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -16,12 +11,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
 import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import io.tidemark.api.json.StoredReads;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.util.ClassUtil;
+import io.tidemark.api.json.StoredReads;
+import io.tidemark.api.json.StoredReads.Loss;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Judges the fields of one object that its type did not take. Such a field may be one that the type
@@ -82,7 +82,11 @@ final class ForeignFields {
   }
 
   private boolean hasGetter(String name) {
-    return Json.MAPPER.getSerializationConfig().introspect(type.getValueType()).findProperties().stream()
+    return Json.MAPPER
+        .getSerializationConfig()
+        .introspect(type.getValueType())
+        .findProperties()
+        .stream()
         .anyMatch(field -> field.hasGetter() && field.getName().equals(name));
   }
 

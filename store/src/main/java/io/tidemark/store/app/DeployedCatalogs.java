@@ -245,7 +245,8 @@ public final class DeployedCatalogs implements Catalogs {
     }
     var catalog = new Catalog.Builder();
     builtIn.forEach(application -> catalog.serve(application, StoredTable::new));
-    deployments.forEach((name, deployment) -> addActive(catalog, name, deployment, declarations, snapshot));
+    deployments.forEach(
+        (name, deployment) -> addActive(catalog, name, deployment, declarations, snapshot));
     library
         .holdings()
         .listed()

@@ -97,10 +97,10 @@ public final class StoredJars {
   /** Whether another version of the application was stored after this one. */
   static boolean hasLaterThan(String application, String version, Reader state) {
     return versions(state).stream()
-            .sorted(Comparator.comparing(Row::version))
-            .dropWhile(row -> !row.key().asUtf8().equals(version))
-            .skip(1)
-            .anyMatch(row -> decode(row.value()).applications().contains(application));
+        .sorted(Comparator.comparing(Row::version))
+        .dropWhile(row -> !row.key().asUtf8().equals(version))
+        .skip(1)
+        .anyMatch(row -> decode(row.value()).applications().contains(application));
   }
 
   /** Puts a jar together, and refuses it unless it has its hash. */

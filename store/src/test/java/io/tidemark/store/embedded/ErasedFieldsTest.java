@@ -4,8 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonManagedReference;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.util.concurrent.Futures;
 import io.tidemark.api.Bytes;
@@ -17,19 +23,13 @@ import io.tidemark.api.procedure.Index;
 import io.tidemark.api.procedure.Procedure;
 import io.tidemark.api.procedure.Table;
 import io.tidemark.api.procedure.Transaction;
-import com.fasterxml.jackson.annotation.JsonAnyGetter;
-import com.fasterxml.jackson.annotation.JsonAnySetter;
-import java.util.function.Function;
-import java.util.List;
 import java.util.ArrayList;
-import java.util.Objects;
-import com.fasterxml.jackson.annotation.JsonBackReference;
-import com.fasterxml.jackson.annotation.JsonManagedReference;
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -239,7 +239,8 @@ class ErasedFieldsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"[", "{", "{\0", "[1]", " ", "a prefix that has more than thirty-two bytes"})
+  @ValueSource(
+      strings = {"[", "{", "{\0", "[1]", " ", "a prefix that has more than thirty-two bytes"})
   void theRowMayStandAmongAnyOtherBytes(String other) {
     assertRefused(
         LARGE,
@@ -269,7 +270,8 @@ class ErasedFieldsTest {
         LARGE,
         within("{\"kind\":\"card\",\"card\":", "}"),
         tx -> {
-          tx.put(SETTINGS, KEY, Json.write(Json.readStored(tx.get(LARGE, KEY), Filed.class).card()));
+          tx.put(
+              SETTINGS, KEY, Json.write(Json.readStored(tx.get(LARGE, KEY), Filed.class).card()));
           tx.delete(LARGE, KEY);
         });
   }

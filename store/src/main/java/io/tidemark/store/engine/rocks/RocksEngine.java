@@ -19,6 +19,7 @@ import io.tidemark.store.engine.rocks.db.Platform;
 import io.tidemark.store.engine.rocks.db.StateHeader;
 import io.tidemark.store.engine.rocks.files.Checkpoints;
 import io.tidemark.store.engine.rocks.files.GuardedOpening;
+import io.tidemark.store.engine.rocks.files.LostHistory;
 import io.tidemark.store.engine.rocks.files.StateFolder;
 import io.tidemark.store.engine.rocks.read.Shortcut;
 import io.tidemark.store.engine.rocks.recordformat.FileBytes;
@@ -33,9 +34,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import io.tidemark.store.engine.rocks.files.LostHistory;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** The engine that a node runs: RocksDB without its write-ahead log, plus undo records. */
 public final class RocksEngine implements Engine {

@@ -1,23 +1,17 @@
 package io.tidemark.store.txn.fields;
 
-import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import io.tidemark.api.Bytes;
-import io.tidemark.api.Json;
-import io.tidemark.api.json.StoredReads.Loss;
 import io.tidemark.api.json.StoredReads.Read;
 import io.tidemark.store.txn.fields.RowShape.Part;
 import io.tidemark.store.txn.fields.RowShape.Path;
 import io.tidemark.store.txn.fields.SkippedFields.Skipped;
 import io.tidemark.store.txn.flat.KeyAccess;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fails a run that writes a row again without one of its {@link SkippedFields}, as an older version
- * of an application would. A row is written again if it is replaced, or is among the
- * {@link MovedRows}.
+ * of an application would. A row is written again if it is replaced, or is among the {@link
+ * MovedRows}.
  */
 public final class ErasedFields {
   private record Binding(Class<?> type, Path path) {}

@@ -88,7 +88,8 @@ final class RowShape {
       }
     }
     parser.finishToken();
-    var part = new Part(row, path, start, offset + (int) parser.currentLocation().getByteOffset(), parts);
+    var part =
+        new Part(row, path, start, offset + (int) parser.currentLocation().getByteOffset(), parts);
     all.add(part);
     return part;
   }

@@ -9,23 +9,21 @@ import com.google.common.primitives.Bytes;
 import io.tidemark.api.ErrorCode;
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
-import io.tidemark.store.embedded.EmbeddedStore;
-import io.tidemark.store.engine.rocks.db.Database;
-import io.tidemark.store.engine.rocks.files.LostHistory;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import io.tidemark.api.procedure.Table;
 import io.tidemark.store.data.Space;
+import io.tidemark.store.embedded.EmbeddedStore;
 import io.tidemark.store.engine.EngineException;
 import io.tidemark.store.engine.rocks.db.Column;
 import io.tidemark.store.engine.rocks.db.ColumnFiles;
 import io.tidemark.store.engine.rocks.db.DataFiles;
+import io.tidemark.store.engine.rocks.db.Database;
 import io.tidemark.store.engine.rocks.db.EngineFailures;
+import io.tidemark.store.engine.rocks.files.LostHistory;
 import io.tidemark.store.history.History;
 import io.tidemark.store.os.Libc;
 import io.tidemark.store.os.Trees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import io.tidemark.api.procedure.Table;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,6 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One byte goes bad in a value that a later write has replaced. */
 class DamagedHistoryTest {
@@ -312,7 +312,8 @@ class DamagedHistoryTest {
   }
 
   private void assertOpensFrom(int version, Path folder) {
-    try (var engine = RocksEngine.open(folder, Rig.SMALLEST.withHistory(Duration.ofHours(1), 1 << 30))) {
+    try (var engine =
+        RocksEngine.open(folder, Rig.SMALLEST.withHistory(Duration.ofHours(1), 1 << 30))) {
       assertThat(engine.oldest()).isEqualTo(version == 0 ? TxId.ZERO : versions.get(version));
       for (TxId kept : versions.subList(version, versions.size())) {
         assertThat(new History(engine).digest(kept)).isEqualTo(new History(rig.model).digest(kept));

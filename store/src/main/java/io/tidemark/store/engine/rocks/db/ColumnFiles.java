@@ -5,7 +5,6 @@ import io.tidemark.store.engine.EngineException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.rocksdb.CompactRangeOptions;
@@ -123,7 +122,8 @@ public record ColumnFiles(Database database, Column column) {
   private boolean isSound(SstFileMetaData table) {
     String name = DataFiles.nameOf(table);
     try {
-      DataFiles.check(database.folder().resolve(name), DataFiles.decode(table.fileChecksum()), _ -> {});
+      DataFiles.check(
+          database.folder().resolve(name), DataFiles.decode(table.fileChecksum()), _ -> {});
       return true;
     } catch (EngineException e) {
       if (e.kind() == EngineException.Kind.DAMAGED && database.files().containsKey(name)) {

@@ -63,7 +63,8 @@ public final class LostHistory {
               .anyMatch(
                   table ->
                       file.equals(Damage.UNNAMED) // RocksDB names none for damaged properties.
-                          ? !DataFiles.isSound(folder.resolve(table), sums.getOrDefault(table, OptionalInt.empty()))
+                          ? !DataFiles.isSound(
+                              folder.resolve(table), sums.getOrDefault(table, OptionalInt.empty()))
                           : table.equals(file));
     } catch (EngineException e) {
       failure.addSuppressed(e);
@@ -117,7 +118,10 @@ public final class LostHistory {
             lostThrough = Comparators.max(lostThrough, run);
           }
           ManifestFile.removeTable(
-              list, database.handle(Column.UNDO).getID(), table.level(), TableSpans.numberOf(table));
+              list,
+              database.handle(Column.UNDO).getID(),
+              table.level(),
+              TableSpans.numberOf(table));
         }
       }
     }
