@@ -276,19 +276,26 @@ public final class Nodes implements AutoCloseable {
     return lasts(
         () ->
             statuses(listeners).values().stream()
-                .anyMatch(status -> status.getHasLease() || hears(status, members)));
+                .anyMatch(status -> knowsALeader(status) || hears(status, members)));
   }
 
-  /** Whether any of these nodes goes on holding a lease, though none that passes the test leads. */
+  /**
+   * Whether any of these nodes goes on hearing a leader, though none that passes the test leads.
+   */
   public boolean followAnother(Collection<String> names, Predicate<NodeStatus> isExpected) {
     return lasts(
         () -> {
           Collection<NodeStatus> answers = statuses(names).values();
-          return answers.stream().anyMatch(NodeStatus::getHasLease)
+          return answers.stream().anyMatch(Nodes::knowsALeader)
               && answers.stream()
                   .filter(isExpected)
                   .noneMatch(own -> own.getLeader().equals(own.getNode()));
         });
+  }
+
+  /** A node whose answers go to another address follows its leader without getting a lease. */
+  private static boolean knowsALeader(NodeStatus node) {
+    return node.getHasLease() || !node.getLeader().isEmpty();
   }
 
   private static boolean hears(NodeStatus listener, Collection<String> members) {

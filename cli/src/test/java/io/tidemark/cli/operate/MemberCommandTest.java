@@ -59,6 +59,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands that change a cluster tell the operator, given a leader that stumbles. */
@@ -310,8 +311,9 @@ class MemberCommandTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a-1", "a-2"})
-  void aRepeatedFailoverRefusesOnceTheLostVotersAreBack(String leader) throws IOException {
+  @CsvSource({"a-1, true", "a-2, true", "a-2, false"})
+  void aRepeatedFailoverRefusesOnceTheLostVotersAreBack(String leader, boolean hasLease)
+      throws IOException {
     status = standby(voter("a-2")).build();
     assertThat(printedBy(STAND_IN)).containsPattern("copy .*a-2/ to");
     String filed = Inventory.read(folder.root()).node("a-1").url().toString();
@@ -319,7 +321,7 @@ class MemberCommandTest {
         folder.clusterFile(),
         Files.readString(folder.clusterFile())
             .replace(filed, "https://127.0.0.1:" + server.getPort()));
-    status = status.toBuilder().setHasLease(true).setLeader(leader).build();
+    status = status.toBuilder().setHasLease(hasLease).setLeader(leader).build();
 
     assertThat(printedBy(STAND_IN)).isEmpty();
     assertThat(errors.toString()).contains("hear a leader again");
