@@ -2,18 +2,13 @@ package io.tidemark.cli.user;
 
 import io.tidemark.api.TidemarkException;
 import io.tidemark.api.TxId;
+import io.tidemark.consensus.rejoin.RecoveryPlan.Tail;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Option;
 
 /** What the operator of a recovery agrees to, and the round that gives each node its order. */
 public final class RecoveryOrders {
-  /**
-   * The first node to go on has judged the entries in doubt. The others must not ask again, since
-   * the recovery itself then takes proofs away and adds entries.
-   */
-  private static final TxId WHATEVER_FOLLOWS = new TxId(Long.MAX_VALUE, 0);
-
   @Option(
       names = "--give-up",
       split = ",",
@@ -58,7 +53,9 @@ public final class RecoveryOrders {
     for (int i = 0; i < nodes.size(); i++) {
       String node = nodes.get(i);
       try {
-        TxId kept = ordered.isEmpty() ? TxId.parse(keep) : WHATEVER_FOLLOWS;
+        // The first node to go on has judged the entries in doubt. The others must not ask again,
+        // since the recovery itself then takes proofs away and adds entries.
+        TxId kept = ordered.isEmpty() ? TxId.parse(keep) : Tail.WHATEVER_FOLLOWS;
         if (!order.give(node, lost(), kept).endsWith("nothing was done")) {
           ordered.add(node);
         }

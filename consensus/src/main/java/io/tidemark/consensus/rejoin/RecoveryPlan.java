@@ -32,6 +32,9 @@ public record RecoveryPlan(
    * @param last the rest, through here, is dropped, because a head shows that it was undone
    */
   public record Tail(TxId proved, long keptSeqno, TxId last) {
+    /** Keeps any log, for the orders that follow the one which has judged the entries. */
+    public static final TxId WHATEVER_FOLLOWS = new TxId(Long.MAX_VALUE, 0);
+
     public boolean isInDoubt() {
       return keptSeqno > proved.seqno();
     }
@@ -44,7 +47,9 @@ public record RecoveryPlan(
 
     /** Why the recovery must not go on, if the operator has agreed to keep only so much. */
     public Optional<String> refusal(TxId keep) {
-      return isInDoubt() && keep.compareTo(last) < 0
+      // A log that ends in another term may have other entries than those that were listed.
+      boolean isAgreed = keep.term() == last.term() && keep.seqno() >= last.seqno();
+      return isInDoubt() && !isAgreed && !keep.equals(WHATEVER_FOLLOWS)
           ? Optional.of(
               "%s. Each may have been reported Committed or Invalid, and going on commits them all. To accept that, add --keep %s"
                   .formatted(describeDoubt(), last))

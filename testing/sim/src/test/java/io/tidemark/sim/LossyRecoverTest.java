@@ -119,6 +119,9 @@ class LossyRecoverTest {
     assertThat(id.seqno()).isBetween(tail.proved().seqno() + 1, tail.keptSeqno());
     assertThat(tail.refusal(tail.proved()).orElseThrow()).endsWith("--keep " + tail.last());
     assertThat(tail.refusal(tail.last())).isEmpty();
+    assertThat(tail.refusal(new TxId(tail.last().term() + 1, tail.last().seqno())))
+        .as("the consent to another log")
+        .isPresent();
   }
 
   /**
