@@ -219,13 +219,13 @@ class ErasedFieldsTest {
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
   @JsonSubTypes({@JsonSubTypes.Type(Debit.class), @JsonSubTypes.Type(Credit.class)})
-  sealed interface Card {}
+  sealed interface Plastic {}
 
-  record Debit(long used) implements Card {}
+  record Debit(long used) implements Plastic {}
 
-  record Credit(long used, long frozen) implements Card {}
+  record Credit(long used, long frozen) implements Plastic {}
 
-  record Purse(List<Card> cards) {}
+  record Purse(List<Plastic> cards) {}
 
   @Test
   void norDoesANewElementOfAnotherTypeThatHasTheField() {
@@ -233,7 +233,7 @@ class ErasedFieldsTest {
         LARGE,
         Bytes.utf8("{\"cards\":[{\"kind\":\"Debit\",\"used\":1,\"frozen\":50}]}"),
         tx -> {
-          Card first = Json.readStored(tx.get(LARGE, KEY), Purse.class).cards().getFirst();
+          Plastic first = Json.readStored(tx.get(LARGE, KEY), Purse.class).cards().getFirst();
           tx.put(LARGE, KEY, Json.write(new Purse(List.of(first, new Credit(1, 2)))));
         });
   }
