@@ -16,20 +16,19 @@ import io.tidemark.store.txn.execute.Preparer;
 public final class QueryRights {
   private QueryRights() {}
 
-  /** A query may refuse a stranger with any error, so at an earlier version nearly all count. */
+  /**
+   * A query may refuse a stranger with any error, so at an earlier version nearly all count. That
+   * includes one for a query that has since been dropped or changed: its old code cannot judge, as
+   * it may not know how the right was withdrawn.
+   */
   public static void requireAtWatermark(
       Preparer preparer, ReadRights access, Snapshot data, Principal caller, Operation.Call call) {
     long ahead = data.version().seqno() - access.watermark().seqno();
     if (ahead == 0) {
       return;
     }
-    // If a deployment has dropped the query or changed its arguments, only its old code can judge.
-    Preparer judge =
-        ahead < 0 && !preparer.takes(access.committed(), caller, call)
-            ? preparer.withCodeOf(data)
-            : preparer;
     try {
-      var _ = judge.query(access.committed(), access, caller, call);
+      var _ = preparer.query(access.committed(), access, caller, call);
     } catch (TidemarkException e) {
       // Rows that have been retired since, or that are not there yet, say nothing about rights.
       if (ahead < 0 ? e.code() != ErrorCode.TOO_OLD : e.code() == ErrorCode.FORBIDDEN) {

@@ -280,38 +280,16 @@ public final class Preparer {
       RetiredRecords archive,
       @Nullable KeyCheck keyCheck) {
     Request request = Request.of(caller, call);
-    TransactionContext context = contextOfQuery(request, snapshot);
+    var attempt = new Attempt<>(this, request, request, wallMillis());
+    TransactionContext context =
+        new TransactionContext(
+            catalogs, options, attempt, snapshot, newReadTimer(), PredictedWrites.NONE);
     context.findRightsIn(rights);
     context.time().findReachIn(reach);
     context.findRetiredRowsIn(archive);
     context.checkKeysWith(keyCheck);
-    return query(request, context, snapshot);
-  }
-
-  /** Whether a version has a query that takes these arguments. Its body is not run. */
-  public boolean takes(Snapshot snapshot, Principal caller, Operation.Call call) {
-    TransactionContext context = contextOfQuery(Request.of(caller, call), snapshot);
-    context.skipsBody = true;
     try {
-      var _ = query(Request.of(caller, call), context, snapshot);
-      return true;
-    } catch (TidemarkException e) {
-      if (e.code().retryable()) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
-  private TransactionContext contextOfQuery(Request request, Snapshot snapshot) {
-    var attempt = new Attempt<>(this, request, request, wallMillis());
-    return new TransactionContext(
-        catalogs, options, attempt, snapshot, newReadTimer(), PredictedWrites.NONE);
-  }
-
-  private Result query(Request request, TransactionContext context, Snapshot snapshot) {
-    try {
-      Result result = perform(request.operation(), context, snapshot, RunningCall.Kind.QUERY);
+      Result result = perform(call, context, snapshot, RunningCall.Kind.QUERY);
       context.time().requireInTime(context.finish());
       return result;
     } catch (Decline decline) {
@@ -331,11 +309,6 @@ public final class Preparer {
       var plain = new StoredTable(Table.of(table, Table.Layout.LARGE));
       monitor.hotKeys().lost(plain.key(key), "commit");
     }
-  }
-
-  /** One that runs, on any version, the applications that were active at this one. */
-  public Preparer withCodeOf(Snapshot version) {
-    return new Preparer(catalogs.at(version), options, code, monitor);
   }
 
   @Nullable CallMonitor monitor() {
@@ -579,7 +552,7 @@ public final class Preparer {
     }
     context.begin(procedure, json, kind);
     A arguments = Json.readArguments(context.arguments(call), procedure.arguments());
-    return context.skipsBody ? null : procedure.body().run(context, arguments);
+    return procedure.body().run(context, arguments);
   }
 
   private static Result resultOf(@Nullable Object returned, int limit) {

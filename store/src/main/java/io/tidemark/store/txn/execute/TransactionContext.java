@@ -72,9 +72,6 @@ final class TransactionContext implements StoredTransaction {
   private static final StoredKey GENERATION =
       new StoredTable(RememberedKeys.GENERATION).key(RememberedKeys.KEY);
 
-  /** Set if the run is only to show that its procedure takes its arguments. */
-  boolean skipsBody;
-
   private final Catalogs catalogs;
   private final Snapshot snapshot;
   private final ReadTimer reads;
