@@ -66,6 +66,7 @@ class ReplacedMachineIT {
       List<String> pair = List.of("a-2", "a-3");
       Await.until("both to answer", PATIENCE, () -> nodes.statuses(pair).size() == 2);
       Await.sleep(Duration.ofSeconds(4)); // Time for several elections.
+      assertThat(a2Knows(port + 6, nodes)).as("a-2 still has the old machine's address").isTrue();
     }
     for (String machine : List.of("old/a-2", "old/a-3")) {
       assertThat(Objects.requireNonNull(running.get(machine)).output())
