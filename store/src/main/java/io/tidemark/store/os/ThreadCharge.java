@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +28,15 @@ public final class ThreadCharge {
   /** A longer chain of locks and their owners is taken for a deadlock. */
   private static final int MOST_OWNERS = 16;
 
+  private static final long PROBE_NANOS = 1_000_000;
+
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final long threadId;
   private final @Nullable Path task;
   private long processorNanos;
   private long workerId;
+  private long helperId;
   private long workersProcessorNanos;
   private boolean hasSoughtWorkersTask;
   private @Nullable Path workersTask;
@@ -77,7 +81,7 @@ public final class ThreadCharge {
   }
 
   /** The thread on whose work a sleeping one waits, or null if nothing shows that any works. */
-  private static @Nullable ThreadInfo workerFor(ThreadInfo sleeper) {
+  private @Nullable ThreadInfo workerFor(ThreadInfo sleeper) {
     ThreadInfo thread = sleeper;
     if (sleeper.getThreadState() == Thread.State.RUNNABLE) {
       if (sleeper.isInNative()) {
@@ -91,7 +95,9 @@ public final class ThreadCharge {
         return thread;
       }
       if (thread.getLockOwnerId() <= 0) {
-        return thread.getLockInfo() == null ? null : busyHelper();
+        ThreadInfo helper = thread.getLockInfo() == null ? null : busyHelper();
+        helperId = helper == null ? 0 : helper.getThreadId();
+        return helper;
       }
       thread = THREADS.getThreadInfo(thread.getLockOwnerId());
     }
@@ -134,10 +140,19 @@ public final class ThreadCharge {
     if (worker.getThreadId() != workerId || workerId == threadId) {
       workerId = worker.getThreadId();
       hasSoughtWorkersTask = false;
-      return 0;
+      return workerId == helperId ? (long) (stretchNanos * probeWorker()) : 0;
     }
     long workNanos = workersProcessorNanos - beforeNanos;
     return workNanos == 0 && worker.isInNative() && !isWorkerReady() ? stretchNanos : workNanos;
+  }
+
+  /** The share of a processor that the worker has now. A run may have a new one for each step. */
+  private double probeWorker() {
+    long startNanos = System.nanoTime();
+    long beforeNanos = THREADS.getThreadCpuTime(workerId);
+    LockSupport.parkNanos(PROBE_NANOS);
+    workersProcessorNanos = THREADS.getThreadCpuTime(workerId); // Negative once it has ended.
+    return Math.max(0.0, workersProcessorNanos - beforeNanos) / (System.nanoTime() - startNanos);
   }
 
   /** Java calls a thread runnable even while it is blocked in a read. */

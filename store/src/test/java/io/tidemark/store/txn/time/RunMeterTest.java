@@ -15,6 +15,8 @@ import io.tidemark.store.Catalog;
 import io.tidemark.store.Snapshot;
 import io.tidemark.store.Store;
 import io.tidemark.store.engine.MemoryEngine;
+import io.tidemark.store.os.ForeignFailure;
+import io.tidemark.store.os.ThreadCharge;
 import io.tidemark.store.txn.Operation;
 import io.tidemark.store.txn.Request;
 import io.tidemark.store.txn.TransactionOptions;
@@ -22,6 +24,8 @@ import io.tidemark.store.txn.execute.Prepared;
 import io.tidemark.store.txn.execute.Preparer;
 import io.tidemark.store.window.WindowLimits;
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
 import java.time.Duration;
@@ -160,6 +164,37 @@ class RunMeterTest {
     pass(LIMIT.multipliedBy(2));
 
     assertSucceeds();
+  }
+
+  @Test
+  void aCallIsChargedForItsHelpersThoughEachSampleMeetsAnother() throws Exception {
+    Thread waiting = Thread.ofPlatform().start(release::join);
+    while (waiting.getState() != Thread.State.WAITING) {
+      LockSupport.parkNanos(100_000);
+    }
+    var charge = new ThreadCharge(waiting.threadId(), null);
+
+    try (var jar = new URLClassLoader(ForeignFailure.JAR_LOADER, new URL[0], null)) {
+      while (!charge.exceeds(STEP)) {
+        var isWorking = new CompletableFuture<Boolean>();
+        var helper =
+            new Thread(
+                () -> {
+                  isWorking.complete(true);
+                  while (!Thread.currentThread().isInterrupted()) {
+                    Thread.onSpinWait();
+                  }
+                });
+        helper.setContextClassLoader(jar);
+        helper.start();
+        isWorking.join();
+        var _ = charge.sample(STEP.toNanos());
+        helper.interrupt();
+        helper.join();
+      }
+    }
+
+    assertThat(charge.exceeds(STEP)).isTrue();
   }
 
   private void beginAwaitingAHelperOf(Executor helpers) {
