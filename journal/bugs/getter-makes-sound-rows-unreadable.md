@@ -10,4 +10,4 @@ Kind: refusal of a sound call. State: partly fixed.
 
 **What stays.** In the other three, the getter shows the missing field, and no longer gives what it stored: a default has changed, or a new field has become a factor. That is exactly how a getter looks that stays behind after a rename, and reads a stored 700 as 0. The refusal is the smaller harm. The manual names the declaration that ends it.
 
-**Test.** `ErasedFieldsTest.anObjectWhoseGetterNeedsItsOwnerMayBeReadAndRemoved` and `aGetterMayGiveItsElementsInAnotherOrder`.
+**Test.** `ErasedFieldsTest.anObjectWhoseGetterNeedsItsOwnerMayBeReadAndRemoved` and `aGetterMayGiveItsElementsInAnotherOrder`. `StoredRowTest.aGetterMayShowAFieldThatWasAdded` is expected to fail.

@@ -1,6 +1,7 @@
 package io.tidemark.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -159,6 +160,20 @@ class StoredRowTest {
     assertThat(catchThrowable(() -> Json.readStored(ROW, RenamedBesideTheRest.class)))
         .as("the refusal")
         .isInstanceOf(IllegalStateException.class);
+  }
+
+  record WithQuantity(long price, long quantity) {
+    public long getTotal() {
+      return price * quantity;
+    }
+  }
+
+  @Test
+  @KnownIssue(value = "It looks like a getter that a rename has left", failsWith = "the read")
+  void aGetterMayShowAFieldThatWasAdded() {
+    assertThatCode(() -> Json.readStored(json("{'price':7,'total':7}"), WithQuantity.class))
+        .as("the read")
+        .doesNotThrowAnyException();
   }
 
   @Test
