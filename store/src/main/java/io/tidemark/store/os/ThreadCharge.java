@@ -152,7 +152,8 @@ public final class ThreadCharge {
     long beforeNanos = THREADS.getThreadCpuTime(workerId);
     LockSupport.parkNanos(PROBE_NANOS);
     workersProcessorNanos = THREADS.getThreadCpuTime(workerId); // Negative once it has ended.
-    return Math.max(0.0, workersProcessorNanos - beforeNanos) / (System.nanoTime() - startNanos);
+    long workNanos = Math.max(0, workersProcessorNanos - beforeNanos);
+    return (double) workNanos / (double) (System.nanoTime() - startNanos);
   }
 
   /** Java calls a thread runnable even while it is blocked in a read. */
