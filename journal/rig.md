@@ -1,5 +1,7 @@
 # The rig: a yardstick on one machine
 
+**See also** [the noisy rig](noisy-rig.md), which stalls cores and links as the hosts of virtual machines do.
+
 ## The problem
 
 On seven 8-core machines, 0.4.0 holds 120,000 to 150,000 a second, and the busiest follower's processor time ends it. Seven machines are too dear for judging each change.
