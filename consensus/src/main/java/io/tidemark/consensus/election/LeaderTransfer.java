@@ -242,11 +242,13 @@ public final class LeaderTransfer {
       stayUntil = now; // The operator's later wish outranks an earlier transfer.
     }
     String mustGo = reasonToGo();
-    Progress cure = now < retryAt ? null : best(follower -> isCure(follower, now), now);
+    Progress cure =
+        best(each -> each.contact().distance(now) < Contact.FAR && isWorthAPause(each, now), now);
+    long linkDelay = now >= excusedUntil || commitLag == 0 ? collapse.delayNanos(now) : 0;
     Progress fit = mustGo == null ? null : best(follower -> follower.couldLead(now), now);
     Progress placed =
         best(follower -> follower.couldLead(now) && follower.contact().steady(now), now);
-    if (cure != null) {
+    if (cure != null && now >= retryAt && waits.isCuredBy(cure, linkDelay, now)) {
       begin(cure, Cause.SLOW, "its own " + slowPart() + " is slow", now);
     } else if (mustGo != null && fit != null) {
       begin(fit, Cause.OTHER, mustGo, now);
@@ -262,11 +264,6 @@ public final class LeaderTransfer {
     } else if (now - wellPlacedAt >= (isIdle(now) ? timing.settle() : timing.probation())) {
       begin(placed, Cause.OTHER, "that is nearer to a majority", now);
     }
-  }
-
-  private boolean isCure(Progress follower, long now) {
-    long linkDelay = now >= excusedUntil || commitLag == 0 ? collapse.delayNanos(now) : 0;
-    return waits.isCuredBy(follower, linkDelay, now) && isWorthAPause(follower, now);
   }
 
   /**
@@ -299,6 +296,7 @@ public final class LeaderTransfer {
         .filter(isWanted)
         .min(
             Comparator.<Progress>comparingInt(follower -> rankOf(follower, now))
+                .thenComparing(Progress::isSlow)
                 .thenComparingLong(follower -> follower.contact().distance(now)))
         .orElse(null);
   }

@@ -59,6 +59,16 @@ class LeadPreferenceTest {
   }
 
   @Test
+  void aStarvedLeaderPassesOverItsDrainedNeighbours() {
+    Machine starved = s.leader();
+    prefer(List.of(), s.region("east").stream().filter(m -> !m.equals(starved)).toList());
+
+    s.ration(starved);
+
+    assertThat(s.leaderAmong(s.allBut(starved))).isIn(s.region("central"));
+  }
+
+  @Test
   void aClusterWhoseNodesAreAllDrainedKeepsItsLeader() {
     s.run(ofSeconds(25));
     prefer(List.of(), s.allBut());
