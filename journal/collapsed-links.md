@@ -2,7 +2,7 @@
 
 **Decided:** a leader pauses writes about 0.1 s after its link has lost half of its bandwidth, in either direction, and hands over 0.3 s later. A member that is passed over as leader relays nothing.
 **Still holds:** yes.
-**Superseded by:** nothing.
+**Superseded by:** nothing. It is now one input of [one estimate](one-estimate-of-the-wait.md), and serves a leader with no neighbour too.
 
 ## The problem
 

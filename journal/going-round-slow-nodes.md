@@ -2,7 +2,7 @@
 
 **Decided:** a client compares nodes by one measure, the time to commit a write and show it. A leader hands over when its process is kept from running, and not when it is busy.
 **Still holds:** yes.
-**Superseded by:** [steady leaders](steady-leaders.md), for the choice of a successor. [Recovery](recovery-by-tenths.md) and [non-voters](overload-and-non-voters.md) have since been measured. Clients now also [drift back, and spread an election's backlog](spreading-a-backlog.md).
+**Superseded by:** [one estimate](one-estimate-of-the-wait.md), for when the lead moves. [Recovery](recovery-by-tenths.md) and [non-voters](overload-and-non-voters.md) have since been measured. Clients now also [drift back, and spread an election's backlog](spreading-a-backlog.md).
 
 ## The problem
 

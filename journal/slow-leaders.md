@@ -1,8 +1,8 @@
 # Slow leaders and starved nodes
 
 **Decided:** a leader whose link, disk, processor or engine is slow hands over to a member that is not. A starved node lengthens its timeouts by its own pauses, and a starved leader proves its office after it has decided, not before.
-**Still holds:** yes.
-**Superseded by:** [collapsed links](collapsed-links.md), for a leader that has a neighbour and loses most of its bandwidth; [going round a slow node](going-round-slow-nodes.md), for a slow processor.
+**Still holds:** for starved nodes.
+**Superseded by:** [one estimate](one-estimate-of-the-wait.md), for when the lead moves; [collapsed links](collapsed-links.md), for a leader that has a neighbour and loses most of its bandwidth; [going round a slow node](going-round-slow-nodes.md), for a slow processor.
 
 ## A slow leader
 

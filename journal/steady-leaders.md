@@ -1,8 +1,8 @@
 # Leaders on hosts that withhold time
 
 **Decided:** members compare their pauses over four seconds. A leader leaves only for one that has been paused for a third as long, and of two neighbours the steadier stands first.
-**Still holds:** yes. It has run in the simulator, and not yet on such hosts.
-**Superseded by:** nothing. It adds to [going round a slow node](going-round-slow-nodes.md).
+**Still holds:** only for elections.
+**Superseded by:** [one estimate](one-estimate-of-the-wait.md), for when the lead moves.
 
 ## The problem
 

@@ -14,8 +14,9 @@ import java.util.List;
  * <p>There are two signs, and neither is enough alone. The first shows that a queue stands at the
  * leader: heartbeats overtake entries on the way to every follower, or the proposals of even its
  * neighbours queue. The second shows that the cause is no new load, which would only follow the
- * lead: the neighbours receive under half as much as they did. A smaller fall must last longer. A
- * leader that has no neighbour goes by all of its followers.
+ * lead: the neighbours receive under half as much as they did. A smaller fall must last longer. So
+ * must a link on which nothing arrives in time, whatever its rate. A leader that has no neighbour
+ * goes by all of its followers.
  */
 final class LinkCollapse {
   private final Timing timing;

@@ -5,7 +5,9 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.known.KnownIssue;
 import io.tidemark.store.window.WindowLimits;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,14 +155,25 @@ class SteadyLeadTest {
 
   @Test
   void theLeadDoesNotGoRoundWhileALoadFillsEveryLinkBetweenRegions() {
+    assertThat(movesWhileALoadFillsTheLinks(ofMinutes(1))).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  @KnownIssue(
+      value = "A leader with no neighbour takes a load that fills its links for a fault",
+      failsWith = "needless moves")
+  void theLeadStaysWhileALoadFillsEveryLinkBetweenRegions() {
+    assertThat(movesWhileALoadFillsTheLinks(ofSeconds(10))).as("needless moves").isZero();
+  }
+
+  private static long movesWhileALoadFillsTheLinks(Duration duration) {
     Scenario s = settled(Profile.reference(3).withInFlightBytes(1 << 16));
     long terms = s.count("leads");
     s.network.between(s.allBut(), s.allBut(), link -> link.throttle(20_000));
 
     s.clients.start(3 * World.MS);
-    s.run(ofSeconds(60));
-
-    assertThat(s.count("leads") - terms).isLessThanOrEqualTo(1);
+    s.run(duration);
+    return s.count("leads") - terms;
   }
 
   @ParameterizedTest
