@@ -76,8 +76,8 @@ final class LeaderChange extends Scenario {
     String leader = session.load().watch().leader();
     String follower = session.followers().getFirst();
     switch (fault) {
-      case FREEZE -> freeze(session, List.of(leader), untilNanos);
-      case FREEZE_REGION -> freeze(session, regionOf(leader), untilNanos);
+      case FREEZE -> freeze(List.of(leader), untilNanos);
+      case FREEZE_REGION -> freeze(regionOf(leader), untilNanos);
       case HAND_OVER -> {
         var request = TransferLeaderRequest.newBuilder().setTo(follower).build();
         var _ = cluster().nodes().stub(leader, HAND_OVER_DEADLINE).transferLeader(request);
@@ -94,12 +94,10 @@ final class LeaderChange extends Scenario {
         .toList();
   }
 
-  private void freeze(Session session, List<String> nodes, long untilNanos) {
-    session.load().watch().setStopped(nodes);
+  private void freeze(List<String> nodes, long untilNanos) {
     nodes.forEach(node -> cluster().process(node).pause());
     sleepUntil(untilNanos);
     nodes.forEach(node -> cluster().process(node).resume());
-    session.load().watch().setStopped(List.of());
   }
 
   private void restart(String node) {

@@ -5,10 +5,11 @@ import io.tidemark.lab.cluster.ClusterFile;
 import io.tidemark.wire.v1.NodeStatus;
 import io.tidemark.wire.v1.Replica;
 import java.time.Duration;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,21 +20,27 @@ public final class Watch implements AutoCloseable {
   private final ClusterFile cluster;
   private final List<Thread> threads;
   private final List<Consumer<NodeStatus>> listeners = new CopyOnWriteArrayList<>();
+
+  /** The nodes that gave no answer when they were last asked, which waits for a second. */
+  private final Set<String> silent = ConcurrentHashMap.newKeySet();
+
   private volatile Reign reign;
   private volatile Duration period = Duration.ofMillis(100);
-  private volatile Set<String> stopped = Set.of();
   private int leadersSeen = 1;
 
   /** A leader, and the floor that it gives a bank in each region. */
   private record Reign(long term, String leader, Map<String, Long> floorNanos) {}
 
   Watch(ClusterFile cluster, Nodes nodes) {
+    this(cluster, nodes.awaitStatus(nodes.awaitLeader()), nodes::status);
+  }
+
+  Watch(ClusterFile cluster, NodeStatus leader, Function<String, Optional<NodeStatus>> ask) {
     this.cluster = cluster;
-    String leader = nodes.awaitLeader();
-    reign = reignOf(nodes.awaitStatus(leader).toBuilder().setLeader(leader).setTerm(0).build());
+    reign = reignOf(leader.toBuilder().setLeader(leader.getNode()).setTerm(0).build());
     threads =
         cluster.names().stream()
-            .map(node -> Thread.ofVirtual().name("watch-" + node).start(() -> poll(nodes, node)))
+            .map(node -> Thread.ofVirtual().name("watch-" + node).start(() -> poll(ask, node)))
             .toList();
   }
 
@@ -57,27 +64,21 @@ public final class Watch implements AutoCloseable {
     period = longer;
   }
 
-  /** Names all the nodes that the run itself keeps stopped from now on. */
-  public void setStopped(Collection<String> nodes) {
-    stopped = Set.copyOf(nodes);
-  }
-
   long floorNanos(String region) {
     return reign.floorNanos().getOrDefault(region, 0L);
   }
 
   /**
    * The round trip from a region to the leader, plus the leader's to its nearest majority of the
-   * voters that are up. If those are no majority, all count. A voter is down only if it has been
-   * stopped and the leader misses it, since an overloaded one goes unheard too.
+   * voters that are up. If those are no majority, all count. A voter is down only if it is silent
+   * to this driver and the leader misses it, since an overloaded one goes unheard too.
    */
-  static Duration floor(
-      ClusterFile cluster, NodeStatus leader, Set<String> stopped, String region) {
+  static Duration floor(ClusterFile cluster, NodeStatus leader, Set<String> silent, String region) {
     String home = cluster.node(leader.getLeader()).region();
     List<Replica> voters = leader.getReplicasList().stream().filter(r -> !r.getNonVoter()).toList();
     int others = voters.size() / 2;
     List<Replica> up =
-        voters.stream().filter(r -> r.getReachable() || !stopped.contains(r.getName())).toList();
+        voters.stream().filter(r -> r.getReachable() || !silent.contains(r.getName())).toList();
     Duration toMajority =
         (up.size() > others ? up : voters)
             .stream()
@@ -90,17 +91,19 @@ public final class Watch implements AutoCloseable {
   }
 
   private Reign reignOf(NodeStatus status) {
-    Function<String, Long> floor = region -> floor(cluster, status, stopped, region).toNanos();
+    Function<String, Long> floor = region -> floor(cluster, status, silent, region).toNanos();
     return new Reign(
         status.getTerm(),
         status.getLeader(),
         cluster.regions().stream().collect(Collectors.toMap(region -> region, floor)));
   }
 
-  private void poll(Nodes nodes, String node) {
+  private void poll(Function<String, Optional<NodeStatus>> ask, String node) {
     try {
       while (true) {
-        nodes.status(node).ifPresent(this::heard);
+        Optional<NodeStatus> status = ask.apply(node);
+        var _ = status.isEmpty() ? silent.add(node) : silent.remove(node);
+        status.ifPresent(this::heard);
         Thread.sleep(period);
       }
     } catch (InterruptedException _) {

@@ -2,6 +2,7 @@ package io.tidemark.lab.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.admin.Await;
 import io.tidemark.admin.Inventory;
 import io.tidemark.admin.RoundTrips;
 import io.tidemark.lab.cluster.ClusterFile;
@@ -9,9 +10,13 @@ import io.tidemark.lab.load.traffic.Population;
 import io.tidemark.lab.load.traffic.Traffic;
 import io.tidemark.wire.v1.NodeStatus;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -70,10 +75,35 @@ class GeographyTest {
   }
 
   @Test
-  void votersThatAreUnheardButWereNotStoppedDoNotRaiseTheFloor() {
+  void votersThatAreUnheardButAnswerTheDriverDoNotRaiseTheFloor() {
     NodeStatus leader = statusOf("central-1", "east-.*", "");
 
     assertThat(Watch.floor(CLUSTER, leader, Set.of(), "central")).hasMillis(20);
+  }
+
+  @Test
+  void theDriverFindsOutForItselfWhichVotersAreDownAndWhenTheyAreBack() {
+    NodeStatus leader =
+        statusOf("central-1", "east-.*", "").toBuilder().setNode("central-1").build();
+    var isEastAway = new AtomicBoolean(true);
+    Function<String, Optional<NodeStatus>> ask =
+        node ->
+            node.startsWith("east") && isEastAway.get()
+                ? Optional.empty()
+                : Optional.of(leader.toBuilder().setNode(node).build());
+
+    try (var watch = new Watch(CLUSTER, leader, ask)) {
+      awaitFloor(watch, 48);
+      isEastAway.set(false);
+      awaitFloor(watch, 20);
+    }
+  }
+
+  private static void awaitFloor(Watch watch, int millis) {
+    Await.until(
+        "a floor of " + millis + " ms",
+        Duration.ofMinutes(1),
+        () -> watch.floorNanos("central") == Duration.ofMillis(millis).toNanos());
   }
 
   private static NodeStatus statusOf(String leader, String down, String nonVoters) {
