@@ -12,7 +12,7 @@ Seven nodes cannot be warmed up on five cores, and on 32 they have three each. S
 
 ## Method
 
-`bench steady --full` ran at 90,000 a second on a million accounts, with four drivers and no archive. The three eastern nodes were frozen for 12 s. Each node printed its threads' processor time and its latest feeds every second. Each figure is one run, and the hosts withheld 0 to 50% of a node, differently in each.
+`bench steady --full` ran at 90,000 a second on a million accounts, with four drivers and no archive. The three eastern nodes were frozen for 12 s. Each node printed its threads' processor time and its latest feeds every second. Each figure is one run, and the hosts withheld 0 to 55% of a node, differently in each.
 
 ## Where the time went
 
@@ -29,7 +29,7 @@ The first trace already had [the first fix to feeds](bugs/feeds-stay-on-a-silent
 | Idle, after the kernel and the host | About 4 | About 1 |
 
 - **The four nodes were out of processor time.** They committed little more than the load, so the election's backlog stood for 25 s, at the executors.
-- **Commits stopped again and again, for 0.1 to 0.4 s.** Each of the four is needed for every commit. The central nodes spent 4 to 9% of their time in reaching safepoints, against 0.2% before, and single monitors were held for up to 225 ms by threads without a core.
+- **Commits stopped again and again, for 0.1 to 0.4 s.** Each of the four is needed for every commit. The central nodes spent 4 to 9% of their time in reaching safepoints, against under 1% before, and single monitors were held for up to 225 ms by threads without a core.
 - **The collector ran without a pause.** With a backlog, 1.7 to 2.2 GB of the 3 GiB heap were in use after a cycle. The leader stalled 58 times for memory.
 - **The return cost as much as the loss.** The leader read its log for each of the three nodes, on 0.6 cores for 10 s, and waits were long for 18 s more.
 - **Only two feeds were late,** [those of the largest banks](bugs/largest-feeds-lose-ground.md). So the guess that all feeds fall out of the tail together was right only for release 0.5.0.
@@ -49,13 +49,31 @@ When the region returns, the first of its nodes to catch up draws all clients. T
 
 ## The runs on seven machines
 
-The second and third also have the cheaper catching up of a returning region, so they do not show what one change gains.
+All but the first also have the cheaper catching up of a returning region, and the last three have other changes to the client and to the lead. So they do not show what one change gains. In all but the first, the host of one western node withheld a third of it or more.
+Three freezes fell at the end of the warm-up, and have no `recovery_s`.
 
-| Build | The backlog is gone after, s | The return: the longest p99 wait of 5 s | Events |
-| --- | --- | --- | --- |
-| Feeds leave a silent node | Not before the return | 7.2 s | 7.8 s late at p99 |
-| And go west | 8 | 1.9 s | No feed was ever seen 1.5 s late |
-| The same with a heap of 6 GiB, and without the idle class | About 6 | 0.9 s | The same |
+| Build | The backlog is gone after, s | `recovery_s` | The longest wait, s | Events at p99, s |
+| --- | --- | --- | --- | --- |
+| Feeds leave a silent node | Not before the return | 31.5 | 9.5 | 7.8 |
+| And go west | 8 | | 5.5 | No feed was seen 1.5 s late |
+| The same with a heap of 6 GiB, and without the idle class | About 6 | | Not known | The same |
+| All changes to feeds | 5 | 19.3 | 3.2 | 0.25 |
+| The same, with a backlog from before, and two bad hosts among the four | 7 | 24.5 | 5.5 | 0.72 |
+| The same with a heap of 6 GiB | 4 | | 2.1 | 1.6 |
+
+**Events meet their must. That for recovery is not shown,** and nothing was run again on 300 million keys or with an archive.
+
+In the last run the largest bank's feed was up to 2 s late for five seconds, on a western node with idle cores. It needs about 20 MB a second over a link of 64 ms that had been idle. I guess that the link was the limit, and did not trace it.
+
+## What stands in the way
+
+- **The driver's floor was wrong** in all these runs, [by 28 ms](bugs/floor-counts-lost-voters.md). In the fourth, the longest wait of each tenth of a second was 140 to 190 ms from the sixth second on, for floors of 48 to 96. So a calm second may have come then. That is a reading of the timeline, and no run has the mended floor.
+- **Each of the four nodes is in every commit,** so the worst host sets everybody's wait. With one bad host the mean wait stayed at 100 to 130 ms until the east was back, and with two at 150 to 230. The floors average about 70.
+- **The first second and a half commit about a third of the load,** although the election takes 0.15 s after the lease. The compiler then takes over a core on every node. In two runs commits stopped again just after they had resumed, for 0.4 and 0.9 s. In the one that has a recording, the new leader's threads waited for monitors and for the JVM's handshakes.
+- **The four commit at most 120,000 to 130,000 a second,** so a backlog of 100,000 takes three seconds more. The goal of 2 s is out of reach at this load.
+- **The heap.** The last row had 9 to 21 safepoints on a node in 20 s, which took 10 to 40 ms in all. The fourth had 27 to 73, which took 90 to 170. The earlier pair differs as much. A node's budgets are all at their largest with 3 GiB, so a larger heap is only room for the collector. The default was not changed on two pairs that were not in like weather. It would cost 3 GiB, and twice the time to claim the heap at a start.
+
+I first blamed [the idle class](idle-class.md) for the starved threads, since it stays on until only 6% of the cores are idle. The last run kept it and had few and short safepoints, so the heap explains them better.
 
 ## Feeds that read the log
 
