@@ -25,6 +25,12 @@ final class ExpectedWaits {
   /** The share that a spell of three seconds leaves. */
   private static final double ROUGH_SHARE = 0.4;
 
+  /**
+   * A leader that is paused for a tenth of the time adds about 20 ms to each wait, since its host
+   * then holds up its packets too, and most of its pauses are too short to count.
+   */
+  private static final double NANOS_PER_SHARE = 200e6;
+
   private final Timing timing;
   private final Roster roster;
   private final Health health;
@@ -40,6 +46,25 @@ final class ExpectedWaits {
   /** By how much another member is nearer to a majority, which is negative if it is farther. */
   long nearerBy(Progress other, long now) {
     return roster.distance(now) - roster.distanceOf(other.contact(), now);
+  }
+
+  /**
+   * How much less banks would wait under it for pauses that go on and on. It must have been the
+   * steadier one even in its worst spell, so hosts that all stall by turns gain nothing.
+   */
+  long steadierBy(Progress other, long now) {
+    double own = health.pausedShare();
+    double gain = Math.max(0, own - other.contact().worstShare(now));
+    return delayAt(gain - Math.max(0, other.contact().pausedShare() - own));
+  }
+
+  /** What a member would cost as the leader, by which to rank several. */
+  static long costOf(Progress member, long now) {
+    return member.contact().distance(now) + delayAt(member.contact().worstShare(now));
+  }
+
+  private static long delayAt(double pausedShare) {
+    return (long) (pausedShare * NANOS_PER_SHARE);
   }
 
   /** Whether a move to it would end enough of this leader's delay to make up for its distance. */

@@ -261,6 +261,10 @@ public final class LeaderTransfer {
       if (now - wellPlacedAt >= timing.settle()) {
         begin(placed, Cause.OTHER, "the operator prefers it", now);
       }
+    } else if (waits.steadierBy(placed, now) > Math.max(0, waits.nearerBy(placed, now))) {
+      if (now - wellPlacedAt >= timing.pauseMemory()) {
+        begin(placed, Cause.OTHER, "that is on a steadier machine", now);
+      }
     } else if (now - wellPlacedAt >= (isIdle(now) ? timing.settle() : timing.probation())) {
       begin(placed, Cause.OTHER, "that is nearer to a majority", now);
     }
@@ -277,7 +281,8 @@ public final class LeaderTransfer {
     }
     long least = roster.distance(now) * (isIdle(now) ? 6 : 15) / 40;
     return !follower.wasSlowWithin(timing.withdrawal(), now)
-        && waits.nearerBy(follower, now) >= Math.max(LEAST_GAIN_NANOS, least);
+        && waits.nearerBy(follower, now) + waits.steadierBy(follower, now)
+            >= Math.max(LEAST_GAIN_NANOS, least);
   }
 
   private boolean isIdle(long now) {
@@ -297,7 +302,7 @@ public final class LeaderTransfer {
         .min(
             Comparator.<Progress>comparingInt(follower -> rankOf(follower, now))
                 .thenComparing(Progress::isSlow)
-                .thenComparingLong(follower -> follower.contact().distance(now)))
+                .thenComparingLong(follower -> ExpectedWaits.costOf(follower, now)))
         .orElse(null);
   }
 

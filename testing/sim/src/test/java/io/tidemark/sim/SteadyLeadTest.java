@@ -88,17 +88,41 @@ class SteadyLeadTest {
         .isLessThan(ofSeconds(1));
   }
 
-  @Test
-  void aLeaderStaysOnAHostThatWithholdsAThirdOfTheTimeBesideCalmOnes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLeaderOnAShakyHostLeavesOnlyForASteadyNeighbour(boolean neighboursAreShaky) {
     Scenario s = settled(Profile.reference(7));
+    Machine old = s.leader();
     long term = s.term();
 
-    for (int i = 0; i < 500; i++) {
-      pauseAt(s, s.leader(), 60 * i, 20);
+    for (Machine shaky : neighboursAreShaky ? s.region("east") : List.of(old)) {
+      for (int i = 0; i < 200; i++) {
+        pauseAt(s, shaky, 100 * i, 12);
+      }
     }
-    s.run(ofSeconds(30));
+    s.run(ofSeconds(20));
 
-    assertThat(s.term()).isEqualTo(term);
+    assertThat(s.leader()).isIn(s.region("east"));
+    assertThat(s.term()).isEqualTo(neighboursAreShaky ? term : term + 1);
+  }
+
+  @Test
+  void underLoadALeaderLeavesAHostThatWithholdsAThirdOnceAndForTheCalmNeighbour() {
+    Scenario s = settled(Profile.reference(7));
+    var _ = new Traffic(s, 100);
+    long terms = s.count("leads");
+    Machine old = s.leader();
+    List<Machine> neighbours = s.region("east").stream().filter(m -> !m.equals(old)).toList();
+
+    for (int i = 0; i < 1000; i++) {
+      pauseAt(s, old, 60 * i, 20);
+      pauseAt(s, neighbours.getFirst(), 60 * i, 10);
+    }
+    s.run(ofSeconds(10));
+    assertThat(s.leader()).isEqualTo(neighbours.getLast());
+
+    s.run(ofMinutes(2));
+    assertThat(s.count("leads")).isEqualTo(terms + 1);
   }
 
   @Test
