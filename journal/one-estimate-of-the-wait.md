@@ -14,7 +14,8 @@ On seven machines the lead [went 89 ms away and came back 2 s later](bugs/lead-m
 | Part | How it is measured | Why so |
 | --- | --- | --- |
 | Distance | The round trips to the nearest majority, as before | It also orders elections |
-| Pauses | A debt, which grows while the process is paused and shrinks while it runs. One pause counts for 100 ms at most, and the delay follows the debt at a third of real time | A host that withholds under half leaves no debt. A spell must last 0.6 s, however deep it is |
+| Pauses | A debt, which grows while the process is paused and shrinks while it runs. One pause counts for 100 ms at most, and the delay follows the debt at a third of real time | A host that withholds under half leaves no debt, and is left to the next row. A spell must last 0.6 s, however deep it is |
+| Pauses that go on | 200 ms of distance times the share by which the leader is paused more than the other member was in its worst spell. The gain must last 4 s | A bad host stays bad for many minutes, and holds up packets too. Hosts that all stall have bad worst spells, and so gain nothing |
 | Disk, engine | A sixteenth of the time for which the disk has lagged, or the engine has been behind and taken nothing for a second | Followers' disks and the window hide both for a while. An engine that moves has only been offered too much |
 | Link | A second, and the time for which the [collapse](collapsed-links.md) has lasted | Each moment adds to a backlog that must leave by that link |
 | Less the price of a move | 200 ms | |
@@ -49,10 +50,25 @@ Three real nodes shared four cores at 500 writes a second, while signals froze e
 | Excess p99 there, ms | 462 | 325 |
 | A starved leader: moves; excess p99, ms; longest wait, s | 1; 703; 1.5 | 1; 780; 1.8 |
 
+## A host that stays bad
+
+**The first version, `e744a8b3`, never left a host that withheld under half of the time. That was wrong.** I had modelled hosts that all stall alike, and had deleted the rule for a shaky leader with its test.
+On seven machines most hosts were calm, and one to three withheld 15 to 55% for 5 to 30 minutes. One withheld half of the leader's time while its neighbours lost 1%, and the lead stayed.
+The excess at 90,000 a second went from 10; 42 ms to 121; 1,117. Release 0.5.0 left that machine within a second, and never moved again.
+
+So a lasting share of pauses now counts as distance. In the simulator, with other hosts at 0.01 and three seeds for each cell, the lead moves once or not at all:
+
+| The leader's paused share | 0.05 | 0.1 | 0.2 | 0.35 |
+| --- | --- | --- | --- | --- |
+| It goes to a neighbour after, s | Stays | 9 to 13 | 6 to 7 | 5 to 6 |
+| If both neighbours had a spell 90 s earlier, it goes to the next region after, s | Stays | Stays | 13 to 22 | 7 to 9 |
+
+Hosts that all stall still had no move in ten minutes, on 20 seeds with seven voters and 20 with three. The other figures on this page are from before this change.
+
 ## What it costs
 
 - A starved leader stays three times as long beside calm hosts, and for seconds beside rough ones. Nothing tells a starvation from a bad spell except how long it lasts.
-- A leader on a host that withholds a third of the time for good stays, even beside calm neighbours. The earlier rule for that made 1.4 moves in ten minutes. `status` names the host, and `drain` moves the lead.
+- A paused share under about 0.08 keeps the lead, and that is a host which withholds up to 30%. It costs banks 10 to 15 ms, mostly in late packets, which the estimate does not measure.
 - An engine that is slow but takes something every second keeps the lead.
 - With one voter in each region, a load that fills the links moves the lead once. The leader cannot tell it from a narrow link of its own without trying another.
 - The product has about 270 more lines. `LeaderTransfer` lost 50, but the estimate, and [the rule for a leader that cannot commit](bugs/leader-answers-but-cannot-commit.md), took more than the old rules had.

@@ -20,9 +20,8 @@ The rule for pauses looked at 0.16 s, and gave the distance almost no weight. Th
 
 ## The test
 
-`NoisyHostsTest`, which had 24 to 27 moves. Five cases of `SteadyLeadTest` fail with the earlier rules too: a shaky host, a starved region, the return from the centre, an engine that is behind but moves, and full links.
-A test that had a leader leave a host with 12% of pauses is gone, since that move is the bug.
+`NoisyHostsTest`, which had 24 to 27 moves. Four cases of `SteadyLeadTest` fail with the earlier rules too: a starved region, the return from the centre, an engine that is behind but moves, and full links.
 
 ## What it cost
 
-A starved leader stays for longer. The decision's page has the figures, and the failed tries.
+A starved leader stays for longer. The first version also [stayed on a bad host](../one-estimate-of-the-wait.md#a-host-that-stays-bad) for good. The decision's page has the figures, and the failed tries.
