@@ -61,13 +61,27 @@ Three freezes fell at the end of the warm-up, and have no `recovery_s`.
 | The same, with a backlog from before, and two bad hosts among the four | 7 | 24.5 | 5.5 | 0.72 |
 | The same with a heap of 6 GiB | 4 | | 2.1 | 1.6 |
 
-**Events meet their must. That for recovery is not shown,** and nothing was run again on 300 million keys or with an archive.
+**Events meet their must here. That for recovery is not shown,** and nothing was run again on 300 million keys.
 
 In the last run the largest bank's feed was up to 2 s late for five seconds, on a western node with idle cores. It needs about 20 MB a second over a link of 64 ms that had been idle. I guess that the link was the limit, and did not trace it.
 
+## In turn, on one machine
+
+Seven nodes had three cores each of a quiet 32-core machine, and an archive. `bench failover --fault FREEZE_REGION --full --node-cores 3 --rate 40000 --accounts 200000` was patched to wake the region after 12 s, and to go on for 13 more. Both builds had the right floor. The later one also has the other changes of that day.
+
+| | `e766aac2`, before | `2d9a7690` |
+| --- | --- | --- |
+| An event's delay at p99, s | 3.4, 3.4, 3.6 | **0.14, 0.38, 1.03** |
+| `recovery_s` | 2.9, 2.3, 8.2 | 1.8, 3.5, 2.5 |
+| The longest wait, s | 1.8, 1.2, 2.0 | 1.4, 1.5, 1.8 |
+| The most feeds on one node | 126, 134, 135, on the central follower | 79 and 74, in the west |
+
+Before, the east's feeds stood still for 4 s and then all went to one node. They were still there 13 s after the return. The gain in `recovery_s` is not shown.
+In the second run of the later build a central node led, so it was that region which was frozen. In that run and the third, **events were 1.4 and 1.5 s late for a moment after the return,** as feeds went back to nodes that served but had no idle core yet.
+
 ## What stands in the way
 
-- **The driver's floor was wrong** in all these runs, [by 28 ms](bugs/floor-counts-lost-voters.md). In the fourth, the longest wait of each tenth of a second was 140 to 190 ms from the sixth second on, for floors of 48 to 96. So a calm second may have come then. That is a reading of the timeline, and no run has the mended floor.
+- **The driver's floor was wrong** in all runs on seven machines, [by 28 ms](bugs/floor-counts-lost-voters.md). In the fourth, the longest wait of each tenth of a second was 140 to 190 ms from the sixth second on, for floors of 48 to 96. So a calm second may have come then. That is a reading of the timeline, and none of them has the mended floor.
 - **Each of the four nodes is in every commit,** so the worst host sets everybody's wait. With one bad host the mean wait stayed at 100 to 130 ms until the east was back, and with two at 150 to 230. The floors average about 70.
 - **The first second and a half commit about a third of the load,** although the election takes 0.15 s after the lease. The compiler then takes over a core on every node. In two runs commits stopped again just after they had resumed, for 0.4 and 0.9 s. In the one that has a recording, the new leader's threads waited for monitors and for the JVM's handshakes.
 - **The four commit at most 120,000 to 130,000 a second,** so a backlog of 100,000 takes three seconds more. The goal of 2 s is out of reach at this load.

@@ -4,7 +4,7 @@ Kind: stall. State: fixed.
 
 ## Who found it
 
-The drill on seven machines, with release 0.5.0. Its cause was found by reading the client.
+The drill on seven machines, with release 0.5.0. Its cause was found by reading the client, and [seen on one machine](../a-lost-region.md#in-turn-on-one-machine).
 
 ## How it showed
 
