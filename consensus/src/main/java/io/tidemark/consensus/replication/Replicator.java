@@ -197,8 +197,12 @@ public final class Replicator {
       return false;
     }
     long near = followers.majorityTrip(_ -> true, now) + timing.ackSlack();
-    return follower.contact().roundTrip(now) < near
-        && followers.majorityTrip(other -> other.inflights().sent() >= committed, now) > near;
+    return follower.contact().roundTrip(now) < near && presentTrip(now) > near;
+  }
+
+  /** The round trip to the nearest majority of the followers that have been sent every commit. */
+  private long presentTrip(long now) {
+    return followers.majorityTrip(follower -> follower.inflights().sent() >= committed, now);
   }
 
   private void noteSent(
@@ -211,7 +215,7 @@ public final class Replicator {
       newestSent = follower.inflights().sent();
       long weight = Inflights.weight(entries);
       writtenBytes += weight;
-      boolean isOnTime = commitLag.behindFor(now) < followers.commitTrip() + timing.heartbeat();
+      boolean isOnTime = commitLag.behindFor(now) < presentTrip(now) + timing.slow();
       earnedBytes += CatchUpLimit.earnedBy(weight, isOnTime);
     }
   }

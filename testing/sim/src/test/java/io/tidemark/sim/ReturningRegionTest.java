@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** The west misses a stretch of steady writes, which go on when it returns. Times are simulated. */
+/** A region misses a stretch of steady writes, which go on when it returns. Times are simulated. */
 class ReturningRegionTest {
   private static final int IN_FLIGHT_BYTES = 64 << 10;
 
@@ -70,6 +70,22 @@ class ReturningRegionTest {
     west.forEach(Machine::start);
 
     assertThat(writeUntilCaughtUp(west)).isLessThan(ofSeconds(14));
+  }
+
+  @Test
+  void commitsThatTakeTheLongWayRoundWithoutItStillCountAsOnTime() {
+    List<Machine> central = s.region("central");
+    s.isolate(central.toArray(Machine[]::new));
+    write(ofSeconds(2));
+    s.cluster.heal(s.cluster.machines());
+    s.network.between(s.cluster.allBut(central), central, link -> link.throttle(20_000));
+    writesInAStep = 10;
+    write(ofSeconds(20));
+
+    s.cluster.heal(s.cluster.machines());
+
+    assertThat(writeUntilCaughtUp(central)).isLessThan(ofSeconds(10));
+    assertThat(s.leader()).isEqualTo(leader);
   }
 
   private void countCrossings() {
