@@ -1,6 +1,6 @@
 # A region that returned under load served only after minutes
 
-Kind: promise. State: fixed.
+Kind: promise. State: fixed, but for a node on a slow host.
 
 **Found by** an independent tester (a model), on seven machines with release 0.5.0.
 
