@@ -58,12 +58,19 @@ public record MissingCommits(Roll roll, List<Floor> floors, @Nullable TxId dropp
     return named.stream().anyMatch(name -> name.term() == id.term() && name.seqno() >= id.seqno());
   }
 
-  /** What a recovery would do with the end of the best log, given the caller's own watermark. */
-  public RecoveryPlan.Tail tail(TxId committed) {
+  /**
+   * What a recovery would do with the end of the best log.
+   *
+   * @param committed the caller's own watermark
+   * @param known includes the floors that a half-done recovery has given up. One of the log's last
+   *     term still proves its entries, while the log may have gone on without an earlier one
+   */
+  public RecoveryPlan.Tail tail(TxId committed, List<Floor> known) {
     Report best = roll.best();
+    Stream<Floor> ofLastTerm = known.stream().filter(floor -> floor.id().term() == best.last().term());
     TxId proved =
         Stream.concat(
-                floors.stream().filter(floor -> !best.lacks(floor)).map(Floor::id),
+                Stream.concat(floors.stream(), ofLastTerm).filter(floor -> !best.lacks(floor)).map(Floor::id),
                 Stream.concat(
                         Stream.ofNullable(best.proofs().head()).map(Head::id), Stream.of(committed))
                     .filter(id -> id.compareTo(best.last()) <= 0))

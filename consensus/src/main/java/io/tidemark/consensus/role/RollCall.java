@@ -164,7 +164,7 @@ public final class RollCall implements RaftRole {
         roll.absent().stream().map(NodeId::name).toList(),
         roll.mayHaveLostACommit() || !missing.inBest().isEmpty(),
         missing.inBest(),
-        missing.tail(log.committed()));
+        missing.tail(log.committed(), floors.all(roll.history())));
   }
 
   /** An answer can be held only to the floors that were known before it was asked for. */

@@ -146,12 +146,7 @@ public final class Floors {
 
   /** Drops the log's last entries if a head that is being given up shows that they were undone. */
   public void dropRefutedEntries() {
-    RecoveryPlan.firstRefuted(
-            log.last(),
-            all.stream()
-                .map(kept -> kept.floor)
-                .filter(floor -> floor.isOf(log.history()))
-                .toList())
+    RecoveryPlan.firstRefuted(log.last(), all(log.history()))
         .ifPresent(log::dropFrom);
   }
 
@@ -337,6 +332,11 @@ public final class Floors {
   /** The floors that bind a log of this history, of those that were known at {@code heardBy}. */
   public List<Floor> binding(@Nullable HistoryId history, long heardBy) {
     return select(kept -> binds(kept, history) && kept.heardAt <= heardBy);
+  }
+
+  /** The floors of this history, including those that a recovery is giving up. */
+  public List<Floor> all(@Nullable HistoryId history) {
+    return select(kept -> kept.floor.isOf(history));
   }
 
   /** Whether the member must neither serve, vote, replicate nor truncate. */

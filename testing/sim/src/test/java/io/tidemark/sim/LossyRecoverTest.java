@@ -124,6 +124,24 @@ class LossyRecoverTest {
         .isPresent();
   }
 
+  @Test
+  void whatWasProvedIsNotInDoubtWhenAHalfDoneRecoveryIsRepeated() {
+    Head paid = s.commitAndSign(first);
+    s.cluster.machines().forEach(Machine::powerOff);
+    followers.forEach(Machine::wipe);
+    loseWhatIsOnItsWay();
+    s.cluster.heal(s.cluster.machines());
+    s.reconnect(first, paid, first);
+    s.run(ofSeconds(2));
+    assertThat(first.running().replicaStatus().committed()).isLessThan(paid.id());
+
+    recover(s.cluster.machines());
+
+    assertThat(plans)
+        .hasSizeGreaterThan(1)
+        .allSatisfy(plan -> assertThat(plan.tail().refusal(TxId.ZERO)).isEmpty());
+  }
+
   /**
    * Old disks elect a rival in the head's term or a later one, which takes the undone write over.
    * Its disk is the same whether or not a successor has committed that, so the head cannot have it
