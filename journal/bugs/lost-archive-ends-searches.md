@@ -22,6 +22,8 @@ A search that meets rows that the retention has just deleted gets a retryable er
 
 At a later hole that was given up, `ReferenceSearch` catches `TOO_OLD` and asks again how far rows are given up. `LackingRows` remembers the hole for that query alone, and names its end. The cursor notes the skip by inverting its question, so the last page says `given_up`. A hole that nobody has given up stays `TOO_OLD`, and so does any later hole while a member runs 0.5.0, whose cursors have no room for that note.
 
+A chunk whose two copies are damaged [counts as a hole too](damaged-chunk-ends-a-search.md).
+
 ## The test
 
 The tests of searches in `UnbrokenLogTest`, and `ReferenceSearchTest.aSearchPassesOverAHoleThatWasGivenUpAndItsLastPageSaysSo`.

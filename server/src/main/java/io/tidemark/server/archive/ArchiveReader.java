@@ -11,7 +11,10 @@ import java.util.List;
 
 /** The archive as one caller reads it. */
 record ArchiveReader(ArchivedLog log, ArchiveRetention retention, Reading reading) {
-  /** None if the next entry is lacking, and {@code TOO_OLD} if the retention has deleted it. */
+  /**
+   * None if the next entry is lacking, or is damaged and was given up. Throws {@code TOO_OLD} if the
+   * retention has deleted it.
+   */
   List<LogEntry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
     if (reading.fetchedOnly()) {
       return log.readFetched(terms, seqno, maxBytes, reading.appendsOnly());
@@ -38,7 +41,7 @@ record ArchiveReader(ArchivedLog log, ArchiveRetention retention, Reading readin
           ? log.readAppends(terms, seqno, maxBytes)
           : log.read(terms, seqno, maxBytes);
     } catch (DamagedObjectException e) {
-      if (!reading.archiveOnly()) {
+      if (!reading.archiveOnly() && !LogReach.ofLog(log, terms).isGivenUp(e, seqno)) {
         throw e;
       }
       return List.of();

@@ -52,11 +52,24 @@ final class LackingRows {
     if (givenUpBefore(Long.MAX_VALUE) > hole) {
       return true;
     }
-    long end = hole < reach.givenUpThrough() ? endOfHoleAfter(hole) : hole;
-    if (end > hole) {
-      holeEnd = end;
+    if (hole < reach.givenUpThrough()) {
+      long end = Math.max(endOfHoleAfter(hole), endOfDamageAfter(hole));
+      holeEnd = end > hole ? end : holeEnd;
     }
     return false;
+  }
+
+  /** A damaged chunk has its name, so only reading tells it from one that has just come back. */
+  private long endOfDamageAfter(long seqno) throws IOException {
+    try {
+      var _ = log.readAppends(terms, seqno, 1);
+      return seqno;
+    } catch (DamagedObjectException e) {
+      if (!reach.isGivenUp(e, seqno)) {
+        throw e;
+      }
+      return Math.min(reach.nextEdgeAfter(seqno), reach.givenUpThrough());
+    }
   }
 
   private long endOfHoleAfter(long seqno) throws IOException {

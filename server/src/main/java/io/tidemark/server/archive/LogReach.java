@@ -135,6 +135,25 @@ record LogReach(ArchivedLog log, TermHistory terms, boolean takesRows) {
     return starts.stream().mapToLong(Long::longValue).min();
   }
 
+  /** The first place after a sequence number where a chunk begins or ends, or that number. */
+  long nextEdgeAfter(long seqno) throws IOException {
+    List<Long> edges = new ArrayList<>();
+    for (Archive part : holdersOf(seqno + 1)) {
+      for (Span span : part.chunksFrom(seqno + 1)) {
+        edges.add(span.first() > seqno + 1 ? span.first() - 1 : span.last());
+      }
+    }
+    return edges.stream().min(Long::compare).orElse(seqno);
+  }
+
+  /**
+   * Whether damage after a sequence number counts as a hole that was given up. A chunk that merely
+   * cannot be read may yet be whole, and never does.
+   */
+  boolean isGivenUp(DamagedObjectException damage, long seqno) throws IOException {
+    return !damage.isUnreadable() && seqno < givenUpThrough();
+  }
+
   private List<Archive> holdersOf(long seqno) throws IOException {
     return withRows(log.holdersOf(terms, seqno));
   }

@@ -296,6 +296,55 @@ class UnbrokenLogTest {
     assertThat(lacking().givenUpBefore(Long.MAX_VALUE)).isZero();
   }
 
+  @Test
+  void aDamagedChunkIsAHoleOnceItWasGivenUp() throws IOException {
+    for (Archive.Span lost : List.of(archive.chunksFrom(0).get(3), archive.lastSpan().orElseThrow())) {
+      store.damage(archive.nameOf(lost));
+      assertThatThrownBy(() -> readRowsOf(lost)).isInstanceOf(DamagedObjectException.class);
+      assertThat(passedOnMeeting(lost)).isZero();
+
+      ArchiveIdentity.giveUpThrough(archive, lost.last());
+
+      assertThat(readRowsOf(lost)).isEmpty();
+      assertThat(passedOnMeeting(lost)).isEqualTo(lost.last());
+    }
+  }
+
+  @Test
+  void aSearchPassesNoRowsOfADamagedChunkThatWereStoredAgain() throws IOException {
+    cluster.commit();
+    cluster.commit();
+    cluster.settle();
+    Archive.Span lost = archive.lastSpan().orElseThrow();
+    store.damage(archive.nameOf(lost));
+    ArchiveIdentity.giveUpThrough(archive, last());
+    UnbrokenLog unbroken = unbroken(cluster.committed, null);
+    do {
+      var _ = unbroken.reachAfter(lost.first(), last());
+    } while (unbroken.survey(cluster.terms(), last()));
+
+    assertThat(passedOnMeeting(lost)).isEqualTo(lost.first()).isLessThan(lost.last());
+  }
+
+  @Test
+  void aSearchPassesNoChunkThatIsWholeAgain() throws IOException {
+    ArchiveIdentity.giveUpThrough(archive, last());
+
+    assertThat(passedOnMeeting(archive.chunksFrom(0).get(3))).isZero();
+  }
+
+  private List<LogEntry> readRowsOf(Archive.Span chunk) throws IOException {
+    return new ArchiveReader(new ArchivedLog(archive, _ -> {}), cluster.retention(), Reading.APPENDS)
+        .read(cluster.terms(), chunk.first() - 1, 1000);
+  }
+
+  private long passedOnMeeting(Archive.Span hole) throws IOException {
+    LackingRows search = lacking();
+    assertThat(search.givenUpBefore(Long.MAX_VALUE)).isZero();
+    assertThat(search.meet(hole.first() - 1)).isFalse();
+    return search.givenUpBefore(Long.MAX_VALUE);
+  }
+
   /** What the status says once the archive was surveyed and searched, as a leader does. */
   private String problemWithRetiredRows(Engine state, HoleSearch holes) throws IOException {
     var _ = retirable(unbroken(state, null));
