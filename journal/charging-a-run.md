@@ -12,7 +12,7 @@ The burden of proof is reversed. The thread that ticks the `RunningClock` sample
 | Computes, or is ready to | Its processor time |
 | Waits within the JVM, as for a class or a collection | The same |
 | Waits for a lock, or while a jar's class is initialised | What the owner computes, or all if the owner is blocked too |
-| Waits for a future or the like, while a thread of a jar's or of the common pool computes | What that thread computes |
+| Waits for a future or the like, while a thread of a jar's or of the common pool computes | What all such threads compute, divided by how many do so at once |
 | Sleeps in any other way | All |
 
 A starved call goes on and succeeds. One that others have held up for 50 s gets `UNAVAILABLE`, since that wait may have no end.

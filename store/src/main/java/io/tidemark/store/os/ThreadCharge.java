@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +27,13 @@ public final class ThreadCharge {
   /** A longer chain of locks and their owners is taken for a deadlock. */
   private static final int MOST_OWNERS = 16;
 
-  private static final long PROBE_NANOS = 1_000_000;
-
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final long threadId;
   private final @Nullable Path task;
+  private final HelperWork helpers = new HelperWork();
   private long processorNanos;
   private long workerId;
-  private long helperId;
   private long workersProcessorNanos;
   private boolean hasSoughtWorkersTask;
   private @Nullable Path workersTask;
@@ -62,8 +59,7 @@ public final class ThreadCharge {
     long cost = processorNanos - beforeNanos;
     ThreadInfo thread = THREADS.getThreadInfo(threadId);
     if (!isReady(task)) {
-      ThreadInfo worker = thread == null ? null : workerFor(thread);
-      cost += worker == null ? stretchNanos : costOf(worker, stretchNanos);
+      cost += thread == null ? stretchNanos : costOfWait(thread, stretchNanos);
       heldUpNanos += Math.max(0, stretchNanos - cost);
     }
     cost = Math.clamp(cost, 0, stretchNanos);
@@ -80,38 +76,28 @@ public final class ThreadCharge {
     return heldUpNanos > MOST_LIMITS_HELD_UP * limit.toNanos();
   }
 
-  /** The thread on whose work a sleeping one waits, or null if nothing shows that any works. */
-  private @Nullable ThreadInfo workerFor(ThreadInfo sleeper) {
+  /** A sleeping thread pays for the work that it waits on, or for all if nothing shows any. */
+  private long costOfWait(ThreadInfo sleeper, long stretchNanos) {
     ThreadInfo thread = sleeper;
     if (sleeper.getThreadState() == Thread.State.RUNNABLE) {
       if (sleeper.isInNative()) {
-        return null;
+        return stretchNanos;
       }
       // It waits within the JVM, as for a collection or for a class.
       thread = THREADS.getThreadInfo(Brake.anyInitialiser().orElse(sleeper.getThreadId()));
     }
     for (int owners = 0; thread != null && owners < MOST_OWNERS; owners++) {
       if (thread.getThreadState() == Thread.State.RUNNABLE) {
-        return thread;
+        return costOf(thread, stretchNanos);
       }
       if (thread.getLockOwnerId() <= 0) {
-        ThreadInfo helper = thread.getLockInfo() == null ? null : busyHelper();
-        helperId = helper == null ? 0 : helper.getThreadId();
-        return helper;
+        return thread.getLockInfo() == null
+            ? stretchNanos
+            : helpers.nanosSinceLastLook().orElse(stretchNanos);
       }
       thread = THREADS.getThreadInfo(thread.getLockOwnerId());
     }
-    return null;
-  }
-
-  /** A future does not say who is to complete it, so any helper of a jar's that computes may. */
-  private static @Nullable ThreadInfo busyHelper() {
-    return Arrays.stream(allThreads())
-        .filter(thread -> thread.getState() == Thread.State.RUNNABLE && mayServeAJar(thread))
-        .map(thread -> THREADS.getThreadInfo(thread.threadId()))
-        .filter(thread -> thread != null && !thread.isInNative())
-        .findFirst()
-        .orElse(null);
+    return stretchNanos;
   }
 
   /** The platform threads of the process. */
@@ -140,20 +126,10 @@ public final class ThreadCharge {
     if (worker.getThreadId() != workerId || workerId == threadId) {
       workerId = worker.getThreadId();
       hasSoughtWorkersTask = false;
-      return workerId == helperId ? (long) (stretchNanos * probeWorker()) : 0;
+      return 0;
     }
     long workNanos = workersProcessorNanos - beforeNanos;
     return workNanos == 0 && worker.isInNative() && !isWorkerReady() ? stretchNanos : workNanos;
-  }
-
-  /** The share of a processor that the worker has now. A run may have a new one for each step. */
-  private double probeWorker() {
-    long startNanos = System.nanoTime();
-    long beforeNanos = THREADS.getThreadCpuTime(workerId);
-    LockSupport.parkNanos(PROBE_NANOS);
-    workersProcessorNanos = THREADS.getThreadCpuTime(workerId); // Negative once it has ended.
-    long workNanos = Math.max(0, workersProcessorNanos - beforeNanos);
-    return (double) workNanos / (double) (System.nanoTime() - startNanos);
   }
 
   /** Java calls a thread runnable even while it is blocked in a read. */
