@@ -67,10 +67,13 @@ public record MissingCommits(Roll roll, List<Floor> floors, @Nullable TxId dropp
    */
   public RecoveryPlan.Tail tail(TxId committed, List<Floor> known) {
     Report best = roll.best();
-    Stream<Floor> ofLastTerm = known.stream().filter(floor -> floor.id().term() == best.last().term());
+    Stream<Floor> ofLastTerm =
+        known.stream().filter(floor -> floor.id().term() == best.last().term());
     TxId proved =
         Stream.concat(
-                Stream.concat(floors.stream(), ofLastTerm).filter(floor -> !best.lacks(floor)).map(Floor::id),
+                Stream.concat(floors.stream(), ofLastTerm)
+                    .filter(floor -> !best.lacks(floor))
+                    .map(Floor::id),
                 Stream.concat(
                         Stream.ofNullable(best.proofs().head()).map(Head::id), Stream.of(committed))
                     .filter(id -> id.compareTo(best.last()) <= 0))

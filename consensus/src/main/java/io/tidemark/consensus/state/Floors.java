@@ -146,8 +146,7 @@ public final class Floors {
 
   /** Drops the log's last entries if a head that is being given up shows that they were undone. */
   public void dropRefutedEntries() {
-    RecoveryPlan.firstRefuted(log.last(), all(log.history()))
-        .ifPresent(log::dropFrom);
+    RecoveryPlan.firstRefuted(log.last(), all(log.history())).ifPresent(log::dropFrom);
   }
 
   /** Looks at the archive, and brings the vote file up to date if that is due. */

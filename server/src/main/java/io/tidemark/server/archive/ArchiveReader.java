@@ -12,8 +12,8 @@ import java.util.List;
 /** The archive as one caller reads it. */
 record ArchiveReader(ArchivedLog log, ArchiveRetention retention, Reading reading) {
   /**
-   * None if the next entry is lacking, or is damaged and was given up. Throws {@code TOO_OLD} if the
-   * retention has deleted it.
+   * None if the next entry is lacking, or is damaged and was given up. Throws {@code TOO_OLD} if
+   * the retention has deleted it.
    */
   List<LogEntry> read(TermHistory terms, long seqno, int maxBytes) throws IOException {
     if (reading.fetchedOnly()) {

@@ -298,7 +298,8 @@ class UnbrokenLogTest {
 
   @Test
   void aDamagedChunkIsAHoleOnceItWasGivenUp() throws IOException {
-    for (Archive.Span lost : List.of(archive.chunksFrom(0).get(3), archive.lastSpan().orElseThrow())) {
+    for (Archive.Span lost :
+        List.of(archive.chunksFrom(0).get(3), archive.lastSpan().orElseThrow())) {
       store.damage(archive.nameOf(lost));
       assertThatThrownBy(() -> readRowsOf(lost)).isInstanceOf(DamagedObjectException.class);
       assertThat(passedOnMeeting(lost)).isZero();
@@ -334,7 +335,8 @@ class UnbrokenLogTest {
   }
 
   private List<LogEntry> readRowsOf(Archive.Span chunk) throws IOException {
-    return new ArchiveReader(new ArchivedLog(archive, _ -> {}), cluster.retention(), Reading.APPENDS)
+    return new ArchiveReader(
+            new ArchivedLog(archive, _ -> {}), cluster.retention(), Reading.APPENDS)
         .read(cluster.terms(), chunk.first() - 1, 1000);
   }
 

@@ -58,8 +58,8 @@ final class HelperWork {
 
   /**
    * A thread that has ended leaves no count, so the work of each that was started is estimated from
-   * the new helpers that were seen. Their mean is weighted by their work, because on a busy node many
-   * are seen before they have had a processor.
+   * the new helpers that were seen. Their mean is weighted by their work, because on a busy node
+   * many are seen before they have had a processor.
    */
   private long workNanos(Look before, Look now) {
     long knownNanos = 0;
@@ -81,7 +81,9 @@ final class HelperWork {
 
   private static boolean computes(Thread helper) {
     ThreadInfo info =
-        helper.getState() == Thread.State.RUNNABLE ? THREADS.getThreadInfo(helper.threadId()) : null;
+        helper.getState() == Thread.State.RUNNABLE
+            ? THREADS.getThreadInfo(helper.threadId())
+            : null;
     return info != null && !info.isInNative();
   }
 }

@@ -16,7 +16,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A call waits for helpers. Their steps are measured in processor time, so load changes nothing. */
+/**
+ * A call waits for helpers. Their steps are measured in processor time, so load changes nothing.
+ */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ThreadChargeTest {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
