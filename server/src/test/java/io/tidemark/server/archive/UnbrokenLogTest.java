@@ -334,6 +334,17 @@ class UnbrokenLogTest {
     assertThat(passedOnMeeting(archive.chunksFrom(0).get(3))).isZero();
   }
 
+  @Test
+  void aChunkThatMayYetBeWholeIsNoHole() throws IOException {
+    ArchiveIdentity.giveUpThrough(archive, last());
+    var cold =
+        DamagedObjectException.unreadable("a chunk", new IOException("it is in cold storage"));
+
+    assertThat(
+            LogReach.ofRows(new ArchivedLog(archive, _ -> {}), cluster.terms()).isGivenUp(cold, 0))
+        .isFalse();
+  }
+
   private List<LogEntry> readRowsOf(Archive.Span chunk) throws IOException {
     return new ArchiveReader(
             new ArchivedLog(archive, _ -> {}), cluster.retention(), Reading.APPENDS)
