@@ -12,7 +12,7 @@ Kind: stall. State: fixed. No release had it.
 
 **A run must be charged more than half of its time.** A request ends with `UNKNOWN` after 10 s, and the resend begins a run of its own. So a refusal that comes later than that reaches nobody. We had thought that 10% would do, which refuses a run before it counts as held up. When a try that charged half failed on a real node, we first blamed the machine's load, until a trace of each sample showed two runs side by side.
 
-The first fix, in commit b6746a57, watched each new helper for a millisecond and charged the stretch with the share of a processor that it got. A review (a model) found that short steps end during that probe. This is the share of an endless call's time that was charged, in one run of 2 s each on four cores:
+The first fix, in commit b6746a57, watched each new helper for a millisecond and charged the stretch with the share of a processor that it got. A review (a model) found that short steps end during that probe. With steps of 1 ms, a real node gave no final reply in 25 s, and it now gives one after 8 s. This is the share of an endless call's time that was charged, in one run of 2 s each on four cores:
 
 | Step | 0.2 ms | 0.5 ms | 1 ms | 2 ms | 10 ms |
 | --- | --- | --- | --- | --- | --- |
