@@ -72,6 +72,7 @@ public final class Replica {
   private long catchUpSeqno = Long.MAX_VALUE;
   private Readiness readiness = Readiness.READY;
   private volatile ReplicaStatus replicaStatus;
+  private volatile boolean writersWait;
   private volatile boolean starved;
 
   /**
@@ -187,7 +188,7 @@ public final class Replica {
     readIndexes.ask(now.leader(), nowNanos);
     outbox.forEach(Runnable::run);
     outbox.clear();
-    writes.answer(now, utilization.percent(), nowNanos);
+    writes.answer(now, writersWait ? 100 : utilization.percent(), nowNanos);
     watches.answer(now, nowNanos);
     headChecks.answer(now, nowNanos);
     applier.answered();
@@ -265,6 +266,11 @@ public final class Replica {
   /** For how much of the last moments the core thread was stepping. Any thread may ask. */
   public int busyPercent() {
     return utilization.percent();
+  }
+
+  /** While a leader's own writers wait for it, it calls itself full. Any thread may say so. */
+  public void setWritersWait(boolean wait) {
+    writersWait = wait;
   }
 
   /** Whether the process was short of a processor at the last step. Any thread may ask. */

@@ -212,7 +212,7 @@ final class Dispatcher {
     // Writes that return to the front of the queue go last first, and so keep their order.
     for (Execution run : term == contact.term() ? runs : runs.reversed()) {
       Submission write = run.write;
-      writeQueue.ran(write, run.nanos);
+      writeQueue.ran(write, run.nanos, contact.nowNanos());
       if (run.error != null) {
         replies.fail(write, run.error);
       } else if (run.duplicate != null

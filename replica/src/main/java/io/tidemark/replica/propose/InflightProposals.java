@@ -84,6 +84,13 @@ final class InflightProposals {
   private long openedNanos;
   private long spacedUntilNanos = Long.MIN_VALUE;
   private long nextNumber = 1;
+
+  /** The latest proposal of which a write has been answered. */
+  private long answeredNumber;
+
+  /** What is left of the proposals before this one has been charged as dear. */
+  private long unchargedNumber = 1;
+
   private long unreceivedBytes;
   private long pipeBytes = QUEUED_BYTES;
   private final LeastDelay leastRoundTrip = new LeastDelay();
@@ -139,6 +146,7 @@ final class InflightProposals {
       Submission write = writes[index];
       if (write != null) {
         writes[index] = null;
+        answeredNumber = Math.max(answeredNumber, number);
         if (--unanswered == 0) {
           sent.remove(number);
         }
@@ -231,6 +239,7 @@ final class InflightProposals {
     open.add(write);
     openIsUrgent |= write.wait == Write.Wait.PENDING;
     openBytes += write.chargedBytes;
+    write.wasUnshipped = run.prepared != null;
     if (run.prepared != null) {
       openSlots.add(run.prepared);
     } else {
@@ -289,6 +298,7 @@ final class InflightProposals {
 
   /** Takes a leader's answers, each of which speaks only of the proposal that it names. */
   void take(Sequenced message) {
+    writeQueue.stormPace().onLeaderBusy(message.busyPercent());
     List<Submission> returned = new ArrayList<>();
     for (Sequenced.Answer answer : message.answers()) {
       Offer offer = sent.get(answer.number());
@@ -317,6 +327,7 @@ final class InflightProposals {
             offer.answer(index, write -> returned.add(noteReturned(write, why)));
       }
     }
+    chargeOvertaken();
     returned.reversed().forEach(writeQueue::putBack);
     if (message.term() == contact.term()
         && message.answers().stream().anyMatch(LargeAnswers::isLarge)) {
@@ -387,6 +398,16 @@ final class InflightProposals {
     }
   }
 
+  /** What the leader has passed over waits there for a key or an executor. */
+  private void chargeOvertaken() {
+    for (; unchargedNumber < answeredNumber; unchargedNumber++) {
+      Offer earlier = sent.get(unchargedNumber);
+      if (earlier != null && earlier.unreceived == null) {
+        Arrays.stream(earlier.writes).filter(Objects::nonNull).forEach(Submission::chargeAsDear);
+      }
+    }
+  }
+
   private void decided(Offer offer, Submission write, Outcome outcome, Sequenced message) {
     Share share = write.share;
     if (write.awaitedBytes > 0) {
@@ -396,7 +417,13 @@ final class InflightProposals {
     if (outcome instanceof Outcome.Refused(var error) && error.code() == ErrorCode.OVERLOADED) {
       writeQueue.gates().addRefusal(Gate.RERUNS);
     }
-    if (ranAtLeader(write, outcome)) {
+    boolean ranAtLeader = ranAtLeader(write, outcome);
+    if (ranAtLeader || wasOtherwiseDear(write, outcome)) {
+      write.chargeAsDear();
+    } else {
+      share.stormSigns.onCheap(write.wasCharged);
+    }
+    if (ranAtLeader) {
       long heldNanos = contact.nowNanos() - offer.receivedNanos;
       share.raceWindow.onRunByLeader(
           write.unansweredAmong,
@@ -408,6 +435,13 @@ final class InflightProposals {
       share.raceWindow.onPassed();
     }
     replies.decided(write, outcome, message.term(), message.committedSeqno());
+  }
+
+  private static boolean wasOtherwiseDear(Submission write, Outcome outcome) {
+    return switch (outcome) {
+      case Outcome.Refused(var error) -> error.code() == ErrorCode.CONFLICT;
+      case Outcome.Applied applied -> write.wasUnshipped && !applied.duplicate();
+    };
   }
 
   /** A run that passes keeps the very result that was proposed, and a bound only ever declines. */

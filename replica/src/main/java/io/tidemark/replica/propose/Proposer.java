@@ -101,6 +101,10 @@ public final class Proposer implements WriteFlow {
   private final LongSupplier clock;
   private final long boot;
   private final Map<Principal, Share> shares = new ConcurrentHashMap<>();
+
+  /** What an identity sends through other nodes does not hold up what it sends to this one. */
+  private final Map<Principal, Share> guestShares = new ConcurrentHashMap<>();
+
   private final GateCounts gates;
   private final ElectionBacklog electionBacklog = new ElectionBacklog();
   private final LeaderContact contact;
@@ -403,7 +407,12 @@ public final class Proposer implements WriteFlow {
   }
 
   private void queue(Write write, long onlyTerm) {
-    var next = new Submission(write, queueOf(write.request().caller()), onlyTerm, nowNanos);
+    Principal caller = write.request().caller();
+    Share share =
+        write instanceof Guest
+            ? guestShares.computeIfAbsent(caller, _ -> new Share(electionBacklog))
+            : queueOf(caller);
+    var next = new Submission(write, share, onlyTerm, nowNanos);
     if (contact.isOutOfTouch()) {
       refuse(next, Gate.NO_LEADER, QueueErrors.NO_LEADER);
     } else if (write.leaderOnly() && !contact.leads(onlyTerm)) {
@@ -420,6 +429,8 @@ public final class Proposer implements WriteFlow {
     watchdog.check(dispatcher.working(), nowNanos);
     giveUpIfDue();
     writeQueue.noteLate(nowNanos);
+    writeQueue.stormPace().update(nowNanos);
+    replica.setWritersWait(writeQueue.stormPace().othersWait());
     electionBacklog.update(contact, writeQueue);
     // Clients hold their writes back from a full node, and those would lose their places.
     saturated = !electionBacklog.drawsIn() && writeQueue.hasLateStart(nowNanos);

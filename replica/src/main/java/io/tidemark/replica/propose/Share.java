@@ -4,6 +4,7 @@ import io.tidemark.replica.flow.AwaitedResults;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.QueuedWrites;
 import io.tidemark.replica.flow.RaceWindow;
+import io.tidemark.replica.flow.StormSigns;
 import org.jspecify.annotations.Nullable;
 
 /** What one identity has in a proposer. Only its public methods may be called without its lock. */
@@ -27,6 +28,7 @@ public final class Share implements QueuedWrites {
   long allowance = QUEUED_WRITES;
 
   final RaceWindow raceWindow = new RaceWindow();
+  final StormSigns stormSigns = new StormSigns();
   final AwaitedResults results = new AwaitedResults();
 
   /** The credit that its writes hold. */

@@ -48,6 +48,12 @@ final class Submission {
   /** Whether it is under way, and the leader has not answered it. */
   boolean unanswered;
 
+  /** Whether its identity has been charged for it as a dear write. */
+  boolean wasCharged;
+
+  /** Whether its run went to the sequencer as objects, as one that scanned does on the leader. */
+  boolean wasUnshipped;
+
   /** The credit that it holds, from the start of its run until the leader's answer. */
   long chargedBytes;
 
@@ -89,6 +95,22 @@ final class Submission {
     wakeUp = write.wakeUp();
     isWorthRunning = WriteCodec.isWorthRunning(request.operation());
     procedure = request.operation() instanceof Operation.Call call ? call.procedure() : null;
+  }
+
+  void chargeAsDear() {
+    if (!wasCharged) {
+      wasCharged = true;
+      share.stormSigns.onDear();
+    }
+  }
+
+  /** A write that is confined to a term is the node's own, or has been paced by another node. */
+  boolean contends() {
+    return share.stormSigns.showContention() && onlyTerm == ANY_TERM;
+  }
+
+  boolean isOfStorm() {
+    return share.stormSigns.showStorm() && contends();
   }
 
   /** Tells the writer where the time went, if that is of interest. It is about to be answered. */

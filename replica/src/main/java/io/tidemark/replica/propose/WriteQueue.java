@@ -5,9 +5,12 @@ import io.tidemark.replica.flow.FairQueue;
 import io.tidemark.replica.flow.Gate;
 import io.tidemark.replica.flow.GateCounts;
 import io.tidemark.replica.flow.LeastDelay;
+import io.tidemark.replica.flow.StormPace;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -18,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The writes that wait at a proposer, and the rules for which may start next. Identities take
  * turns, and four things are shared by one rule, that nobody may hold more than is still free: the
  * leader's credit and the room for results among identities, and the executors among identities and
- * among procedures. A write that may not start stays where it is, in order, and costs nothing.
+ * among procedures. A storm's identities also share one {@link StormPace}. A write that may not
+ * start stays where it is, in order, and costs nothing.
  */
 final class WriteQueue {
   /** What may be proposed in a new term before its leader has granted anything. */
@@ -52,8 +56,12 @@ final class WriteQueue {
   /** An identity is alone once no other has started a write for this long. */
   private static final long ALONE_NANOS = 1_000_000_000;
 
+  /** The gates at which a storm can make others wait. */
+  private static final Set<Gate> SHARED_GATES = EnumSet.of(Gate.LINK, Gate.CREDIT, Gate.EXECUTION);
+
   private final int executors;
   private final GateCounts gates = new GateCounts();
+  private final StormPace stormPace = new StormPace();
   private final ElectionBacklog electionBacklog;
   private final FairQueue<Share, Submission> queue = new FairQueue<>();
 
@@ -87,6 +95,10 @@ final class WriteQueue {
 
   GateCounts gates() {
     return gates;
+  }
+
+  StormPace stormPace() {
+    return stormPace;
   }
 
   int waiting() {
@@ -136,7 +148,8 @@ final class WriteQueue {
   /** Whether a queue stands for lack of executors or credit, and not only for fairness. */
   boolean hasLateStart(long now) {
     nowNanos = now;
-    return queue.has((share, next) -> share.late && (lacksCredit() || mayLeave(share, next)));
+    return queue.has(
+        (share, next) -> share.late && !isPaced(next) && (lacksCredit() || mayLeave(share, next)));
   }
 
   /** For how long the oldest write has waited, or zero if none does. */
@@ -167,10 +180,15 @@ final class WriteQueue {
       underWay++;
       next.underWay = true;
       next.unanswered = true;
-      share.raceWindow.onStart(share.unanswered, now - next.submittedNanos > LATE_NANOS, now);
+      boolean isLate = now - next.submittedNanos > LATE_NANOS;
+      share.raceWindow.onStart(share.unanswered, isLate, now);
+      share.stormSigns.onStart(isLate || stormPace.isCrowded() || isPaced(next), now);
+      if (next.isOfStorm()) {
+        stormPace.onStart(now);
+      }
       next.unansweredAmong = ++share.unanswered;
       next.startedNanos = now;
-      next.gate = now - next.submittedNanos > LATE_NANOS ? share.heldBy : null;
+      next.gate = isLate ? share.heldBy : null;
       next.startedAmong = ++share.underWay;
       charge(next, share.lastRunBytes);
       return next;
@@ -192,7 +210,8 @@ final class WriteQueue {
   }
 
   /** Charges a run's time to its identity. */
-  void ran(Submission write, long runNanos) {
+  void ran(Submission write, long runNanos, long now) {
+    noteWait(write, write.gate, now - write.submittedNanos - runNanos);
     write.share.lastRunNanos = runNanos;
     if (runNanos >= TURN_NANOS) {
       queue.charge(write.share, (int) Math.min(runNanos / TURN_NANOS, MOST_TURNS));
@@ -242,8 +261,11 @@ final class WriteQueue {
    * serve in order of arrival, so a flood that queued there would delay everybody.
    */
   void committed(Submission write, long now) {
-    commits++;
-    commitWaitNanos += now - write.submittedNanos;
+    // Clients choose their node by this mean, so it leaves out what only a storm waits for.
+    if (!write.isOfStorm()) {
+      commits++;
+      commitWaitNanos += now - write.submittedNanos;
+    }
     long delayNanos = Math.max(1, now - write.startedNanos);
     write.share.allowance =
         leastCommit.nextLimit(
@@ -287,6 +309,7 @@ final class WriteQueue {
         (write, _) -> {
           if (now - write.submittedNanos > LATE_NANOS) {
             write.share.late = true;
+            noteWait(write, write.share.heldBy, now - write.submittedNanos);
           }
           write.share.veryLate = now - write.submittedNanos > VERY_LATE_NANOS;
         });
@@ -341,7 +364,8 @@ final class WriteQueue {
     if (share.running >= 2 * (executors - running.size()) || !runsInTheWay(next).isEmpty()) {
       return Gate.EXECUTOR_SHARE;
     }
-    if (!share.raceWindow.admits(share.unanswered) && !electionBacklog.isDraining(nowNanos)) {
+    if (waitsForPace(next)
+        || (!share.raceWindow.admits(share.unanswered) && !electionBacklog.isDraining(nowNanos))) {
       return Gate.RACES;
     }
     if (share.resultBytes + share.results.weightBytes()
@@ -352,6 +376,26 @@ final class WriteQueue {
       return Gate.UNTAKEN_REPLIES;
     }
     return isFlooding(share) ? Gate.FLOOD : Gate.EXECUTION;
+  }
+
+  /** Whether the pace is what limits its identity, even if this write may start just now. */
+  private boolean isPaced(Submission write) {
+    return write.isOfStorm()
+        && stormPace.isHolding(nowNanos)
+        && !electionBacklog.isDraining(nowNanos);
+  }
+
+  private boolean waitsForPace(Submission write) {
+    return write.isOfStorm()
+        && !stormPace.admits(nowNanos)
+        && !electionBacklog.isDraining(nowNanos);
+  }
+
+  /** Tells the pace of a wait, unless it was for something that no storm takes. */
+  private void noteWait(Submission write, @Nullable Gate gate, long nanos) {
+    if (!write.contends() && (gate == null || SHARED_GATES.contains(gate))) {
+      stormPace.onOtherWaited(nanos);
+    }
   }
 
   private void enterQueue(Submission write) {
@@ -367,6 +411,9 @@ final class WriteQueue {
 
   /** Whether the write may leave its line, either to run or to be set aside. */
   private boolean mayLeave(Share share, Submission next) {
+    if (waitsForPace(next)) {
+      return false; // A storm has many lines, and each is asked at every start.
+    }
     if (gateBefore(share, next) == Gate.EXECUTION) {
       return true;
     }

@@ -71,7 +71,7 @@ class InflightProposalsTest {
     int proposed = 0;
     for (Submission next = writeQueue.start(0); next != null; next = writeQueue.start(0)) {
       proposed++;
-      writeQueue.ran(next, 0);
+      writeQueue.ran(next, 0, contact.nowNanos());
       inflight.add(new Execution(next, Execution.Mode.UNRUN));
     }
     inflight.sendOpen();
