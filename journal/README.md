@@ -47,6 +47,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [Fewer wake-ups on real machines, and what helped in their place](fewer-wake-ups.md) | Each stage of a write on seven machines. No other layout of threads gains, and going round bad machines does |
 | [Deleting what showed no gain](deleting-unproved-gains.md) | A speed mechanism stays only if whole nodes have shown its own gain |
 | [Speed ideas that have been tried](speed-ideas.md) | Every idea that was tried, with its gain |
 | [What other traffic costs](other-traffic.md) | Jars and `bulk` cost what the common path does, and `kv` is bound by the disk |
@@ -96,6 +97,9 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [One estimate of the wait decides who leads](one-estimate-of-the-wait.md) | The lead moves only if banks would wait less, counting the distance and what would pass by itself |
+| [A lost region at the peak](a-lost-region.md) | Its feeds go past the region that takes its writes, and the rearmost feed has every other turn |
+| [A region returns under load](a-region-returns.md) | Its nodes share one copy of the log, at up to five times the rate of writes |
 | [How a node admits memory](admitting-memory.md) | A request reserves its worst case once, before it is parsed, and then never waits for memory |
 | [What limits an overloaded cluster](overload.md) | The leader's sequencing thread, and its host. A full node stays full through an election |
 | [Spreading an election's backlog](spreading-a-backlog.md) | For 3 s a write goes where its client waits least, and clients then drift back to even shares |
@@ -280,6 +284,9 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [The faults at the limits, on seven machines](limits-on-seven-machines.md) | A storm, a returning region, an empty replica and a bad leader's machine |
+| [The noisy rig](noisy-rig.md) | It stalls cores and packets as a busy host does, and gives the seven machines' figures |
+| [Memory over time](memory-over-time.md) | What a loaded node holds, by kind, and what still grows |
 | [Each change's own gain](own-gains.md) | Fifteen changes timed on whole nodes, five with no gain that shows, and each stage beside its floor |
 | [The figures of 0.5.0](figures-of-the-fifth-release.md) | Every run on one machine beside 0.4.0, and which aims were missed |
 | [Release 0.5.0 on seven machines](release-on-seven-machines.md) | Market close, lost leaders and regions, and the drill at 300 million keys, beside 0.4.0 |

@@ -36,7 +36,24 @@ Each group of fixes then had a tester of its own, for 25 to 35 minutes. **Every 
 | Memory, the gateway and the client | 5 | Small replies that nobody read ended a node. A resent act rewrote its audit row | None of 23,263 refused writes had taken effect. All room came back after 3,276 hang-ups |
 | `recover`, `failover` and members | 3 | A machine's greeting overruled a private route to it. That fix was undone | Four recoveries under load, three of them half done and repeated. Two forced failovers in a row, and one among nodes of both releases |
 
-The fixes of these finds have had no tester yet. One regression was cured by undoing a part of the fix, so its first bug is open again.
+One regression was cured by undoing a part of the fix, so its first bug is open again.
+
+## The fixes of those finds
+
+One more tester had an hour on `df288d4f`, and found seven bugs, of which three were regressions.
+
+| Find | Page |
+| --- | --- |
+| A repeated forced failover still went on beside live voters, and lost Committed writes | [The fork](bugs/repeated-failover-forks-a-serving-cluster.md) |
+| A withdrawn right came back at an old version. That fix was undone | [Past queries](bugs/pinned-query-runs-the-new-version.md) |
+| An older version erased a field in seven more ways | [Erased fields](bugs/older-version-erases-in-more-ways.md) |
+| An endless call with changing helpers was never refused | [The charge](bugs/endless-call-with-changing-helpers.md) |
+| A getter made sound rows unreadable in five shapes, of which three remain | [Getters](bugs/getter-makes-sound-rows-unreadable.md) |
+| `--keep` accepted another log | [Keeping](bugs/keep-accepts-another-log.md) |
+| A search could not pass a chunk whose two copies were damaged | |
+
+The 52 reproductions of release 0.5.0's bugs all held, two of them only when they were run again alone. Their controls and second triggers were not run. Two recorded runs on three nodes, with 134,732 requests and 51 faults, broke no rule.
+It judged `StoredRowTest` and `AddressBookTest` weaker, as cases had become known issues, and `ReadsTest` and `UnbrokenLogTest` had each dropped a case. The fixes of its finds have had no tester yet.
 
 ## Changed tests
 
