@@ -51,7 +51,7 @@ Within each subject, the pages that describe the present design come first.
 | [Deleting what showed no gain](deleting-unproved-gains.md) | A speed mechanism stays only if whole nodes have shown its own gain |
 | [Speed ideas that have been tried](speed-ideas.md) | Every idea that was tried, with its gain |
 | [What other traffic costs](other-traffic.md) | Jars and `bulk` cost what the common path does, and `kv` is bound by the disk |
-| [Beats that follow the load](stretched-beats.md) | A write waits for eight others, and for up to 8 ms on a node that is short of cores |
+| [Beats that follow the load](stretched-beats.md) | A write waits for up to 8 ms on a node that is short of cores |
 | [From a proposal to its commit, at the peak](commit-path.md) | Each millisecond at the peak. The packer takes large entries, and a commit is told first |
 | [Where the time goes, on seven machines](where-the-time-goes.md) | Each phase beside its limit at 300 million keys. The machines mostly wait for their hosts |
 | [What the leader's step costs, and why](step-cost.md) | Keys as words and counters as numbers. Sequencing stays on one thread |

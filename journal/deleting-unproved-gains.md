@@ -38,9 +38,10 @@ At 3% the median is 87 ms where it was 40.5. The nearly full link is back at 42 
 In the very first run the host withheld 102 s of processor time and the driver was 0.8 s late, so it shows nothing. In the others it withheld under 2 s. No cost shows.
 These runs are too short for compaction to settle, so they say nothing of the merges at the design size. The capacity was not measured.
 
-## Not deleted yet
+## The beat of eight writes
 
-The beat of eight writes showed no gain either. It is woven into the client port, and goes with the change of how those threads hand work over, where it can be timed.
+It could only matter to thin streams, so it ran [on seven machines](fewer-wake-ups.md#method) at 50,000 a second, where nodes served 1,000 to 22,000. In 22 turns, a fixed beat had 1.01 ± 0.04 times its median excess, and 1.12 ± 0.08 times its p99.
+Two nodes that served 7,500 and 9,500 were 0.2 to 0.3 ms slower with the fixed beat, but only 0.03 of that lay in the stages that a beat touches. So it went too. Commit `df288d4f` has it.
 
 ## What the deletion uncovered
 

@@ -1,7 +1,7 @@
 # Beats that follow the load
 
 **Decided:** with cores to spare, a write waits for eight others and not for a whole millisecond. As a node's cores go from 75% to 95% busy, its beat and its proposals stretch by up to a third of a commit.
-**Still holds:** yes, but a dense stream on a roomy node now has no beat, and the stretch is whole at 85%.
+**Still holds:** the stretch does, and [the wait for eight was deleted](deleting-unproved-gains.md#the-beat-of-eight-writes). A dense stream on a roomy node now has no beat, and the stretch is whole at 85%.
 **Superseded by:** [what a follower spends on its banks](runs-in-stages.md), for those two.
 
 ## The problem

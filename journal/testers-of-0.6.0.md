@@ -50,7 +50,7 @@ One more tester had an hour on `df288d4f`, and found seven bugs, of which three 
 | An endless call with changing helpers was never refused | [The charge](bugs/endless-call-with-changing-helpers.md) |
 | A getter made sound rows unreadable in five shapes, of which three remain | [Getters](bugs/getter-makes-sound-rows-unreadable.md) |
 | `--keep` accepted another log | [Keeping](bugs/keep-accepts-another-log.md) |
-| A search could not pass a chunk whose two copies were damaged | |
+| A search could not pass a chunk whose two copies were damaged | [The chunk](bugs/damaged-chunk-ends-a-search.md) |
 
 The 52 reproductions of release 0.5.0's bugs all held, two of them only when they were run again alone. Their controls and second triggers were not run. Two recorded runs on three nodes, with 134,732 requests and 51 faults, broke no rule.
 It judged `StoredRowTest` and `AddressBookTest` weaker, as cases had become known issues, and `ReadsTest` and `UnbrokenLogTest` had each dropped a case. The fixes of its finds have had no tester yet.

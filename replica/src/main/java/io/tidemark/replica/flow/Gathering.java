@@ -2,32 +2,26 @@ package io.tidemark.replica.flow;
 
 /**
  * For how long the writes of a stream may wait for each other, so that they share wake-ups and
- * messages. With cores to spare, that is until a few have come, and a dense stream waits for
- * nothing. The busier the cores are, the longer it is, up to a part of what a commit takes. A
+ * messages. With cores to spare, a dense stream waits for
+ * nothing. The busier the cores are, the longer the wait is, up to a part of what a commit takes. A
  * longer wait makes the node less busy, and is not counted in the commit's time, so it never feeds
  * itself (journal/stretched-beats.md).
  *
- * @param leastNanos the wait of the densest stream
- * @param mostNanos that of the thinnest; zero if commits are too quick for any
- * @param stretchNanos what a node that is short of cores adds to each
+ * @param waitNanos zero if commits are too quick for any wait
+ * @param stretchNanos what a node that is short of cores adds to it
  * @param sparePercent by how much the cores could get busier before the node is short of them
  */
-public record Gathering(long leastNanos, long mostNanos, long stretchNanos, int sparePercent) {
-  public static final Gathering NONE = new Gathering(0, 0, 0, 0);
+public record Gathering(long waitNanos, long stretchNanos, int sparePercent) {
+  public static final Gathering NONE = new Gathering(0, 0, 0);
 
-  /** Fewer writes in the longest wait are no stream. */
+  /** Fewer writes in one wait are no stream. */
   private static final int FEWEST_WRITES = 2;
-
-  /** Waiting for more than this many would save a sixth of their time at most. */
-  private static final int ENOUGH_WRITES = 8;
 
   private static final int WAITS_PER_COMMIT = 20;
   private static final long LONGEST_WAIT_NANOS = 1_000_000;
 
   /** If even a thin stream could wait no longer, it would be spared no wake-up. */
   private static final long WORTHWHILE_NANOS = 400_000;
-
-  private static final long SHORTEST_WAIT_NANOS = 250_000;
 
   /** It bounds what callers lose who wait for each answer before they send again. */
   private static final int STRETCHES_PER_COMMIT = 3;
@@ -48,20 +42,16 @@ public record Gathering(long leastNanos, long mostNanos, long stretchNanos, int 
    * Applies the rule.
    *
    * @param commitNanos what a commit takes from the start of its run, when nothing queues
-   * @param spacingNanos how far apart the leader's entries are. Two proposals for each are enough
    * @param loadPercent for how much of the time the node's cores have lately been busy
    */
-  public static Gathering of(long commitNanos, long spacingNanos, int loadPercent) {
-    long most = Math.min(commitNanos / WAITS_PER_COMMIT, LONGEST_WAIT_NANOS);
-    if (most < WORTHWHILE_NANOS) {
+  public static Gathering of(long commitNanos, int loadPercent) {
+    long wait = Math.min(commitNanos / WAITS_PER_COMMIT, LONGEST_WAIT_NANOS);
+    if (wait < WORTHWHILE_NANOS) {
       return NONE;
     }
-    long shortest = Math.clamp(spacingNanos / 2, SHORTEST_WAIT_NANOS, most);
-    long least = shortest + partOf(most - shortest, loadPercent, ROOMY_PERCENT, BUSY_PERCENT);
     long stretch = Math.min(commitNanos / STRETCHES_PER_COMMIT, LONGEST_STRETCH_NANOS);
     return new Gathering(
-        least,
-        most,
+        wait,
         partOf(stretch, loadPercent, BUSY_PERCENT, FULL_PERCENT),
         Math.max(0, BUSY_PERCENT - loadPercent));
   }
@@ -79,9 +69,7 @@ public record Gathering(long leastNanos, long mostNanos, long stretchNanos, int 
 
   /** The wait, without the stretch, if so many writes come in so long. Zero if they are too few. */
   public long nanosFor(long writes, long elapsedNanos) {
-    return writes * mostNanos < FEWEST_WRITES * elapsedNanos
-        ? 0
-        : Math.clamp(ENOUGH_WRITES * elapsedNanos / writes, leastNanos, mostNanos);
+    return writes * waitNanos < FEWEST_WRITES * elapsedNanos ? 0 : waitNanos;
   }
 
   /** Nothing at one load, and the whole at another. */

@@ -439,7 +439,7 @@ public final class Proposer implements WriteFlow {
     }
     commitWaits = writeQueue.commitWaits();
     gathering =
-        Gathering.of(writeQueue.leastCommitNanos(), contact.spacingNanos(), host.loadPercent());
+        Gathering.of(writeQueue.leastCommitNanos(), host.loadPercent());
     dispatcher.hasCoresToSpare = gathering.sparePercent() > 0;
     inflight.askAgainIfDue();
     replica.consensus().setProposalsQueue(inflight.isQueuedOnTheLink());

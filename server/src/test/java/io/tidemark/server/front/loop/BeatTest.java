@@ -12,7 +12,7 @@ class BeatTest {
   private long nowNanos;
   private long writes;
   private long requests;
-  private Gathering allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 0, 0);
+  private Gathering allowed = new Gathering(PERIOD_NANOS, 0, 0);
   private final Beat beat = new Beat(() -> writes, () -> requests, () -> allowed, nowNanos);
 
   @Test
@@ -45,7 +45,7 @@ class BeatTest {
 
   @Test
   void aShortBeatNeedsNoSecondLookForReads() {
-    allowed = new Gathering(PERIOD_NANOS / 4, PERIOD_NANOS, 0, 0);
+    allowed = new Gathering(400_000, 0, 0);
     assertThat(pass(1000, 100, 50)).isEqualTo(400_000);
     assertThat(tempo().pollNanos()).isEqualTo(400_000);
   }
@@ -75,7 +75,7 @@ class BeatTest {
 
   @Test
   void onANodeThatIsShortOfCoresEachLoopThenKeepsABeatOfItsOwn() {
-    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 4_000_000, 0);
+    allowed = new Gathering(PERIOD_NANOS, 4_000_000, 0);
     var _ = pass(5000, 0, 0);
     assertThat(tempo().isShared()).isTrue();
 
@@ -85,23 +85,23 @@ class BeatTest {
 
   @Test
   void aStretchHoldsWritesReadsAndRepliesUntilTheProposerTakesItBack() {
-    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 4_000_000, 0);
+    allowed = new Gathering(PERIOD_NANOS, 4_000_000, 0);
     var _ = pass(5000, 500, 50);
     assertThat(tempo()).isEqualTo(new Tempo(5_000_000, 4_500_000, 4_000_000, true));
 
-    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 0, 0);
+    allowed = new Gathering(PERIOD_NANOS, 0, 0);
     var _ = pass(5000, 500, 50);
     assertThat(tempo()).isEqualTo(new Tempo(PERIOD_NANOS, PERIOD_NANOS / 2, 0, true));
   }
 
   @Test
   void aTrickleOfWritesGetsNoBeatHoweverBusyTheCoresAre() {
-    allowed = new Gathering(PERIOD_NANOS, PERIOD_NANOS, 5_000_000, 0);
+    allowed = new Gathering(PERIOD_NANOS, 5_000_000, 0);
     assertThat(pass(50, 0, 0)).isZero();
   }
 
   private long passAtLoad(int newWrites, int loadPercent) {
-    allowed = Gathering.of(20 * PERIOD_NANOS, 0, loadPercent);
+    allowed = Gathering.of(20 * PERIOD_NANOS, loadPercent);
     return pass(newWrites, 0, 50);
   }
 

@@ -126,7 +126,7 @@ class LoopsTest {
   }
 
   private Gathering gathering(long nanos) {
-    return new Gathering(nanos, nanos, stretchNanos.get(), 0);
+    return new Gathering(nanos, stretchNanos.get(), 0);
   }
 
   private Set<Thread> awaitThreads(int count) throws InterruptedException {

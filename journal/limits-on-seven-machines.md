@@ -1,0 +1,30 @@
+# The faults at the limits, on seven machines
+
+The machines, and the questions that only they could answer, are those of [fewer wake-ups](fewer-wake-ups.md). Each figure is one run unless a row lists several. Every balance was checked, and 1 or 2% of the banks' payment rows. No run that ended had a violation.
+[A lost region](a-lost-region.md) and [a returning one](a-region-returns.md) have their runs on their own pages.
+
+## A leader on a bad machine
+
+The first [single estimate of the wait](one-estimate-of-the-wait.md) had been tested against hosts that all stall alike. Real hosts differ: most are calm, and a few are bad for minutes.
+In the second pair of runs at market close, the host of both releases' leaders began to withhold half of its cores. Release 0.5.0 left that machine within seconds. The new build stayed for both remaining runs.
+
+| Seed | 0.5.0: excess p50; p99, ms | The first estimate |
+| --- | --- | --- |
+| 13001, with calm eastern hosts | 12.9; 93 | 10.6; 42 |
+| 13002 | 16.4; 72 | **121; 1,117** |
+| 13003 | 18.7; 104 | **138; 1,841** |
+
+The simulator had shown no fault, since the test for one shaky host had been replaced by its opposite. That test is back, and a lasting share of pauses now counts as distance.
+
+## A storm on hot keys
+
+`bench hot-keys` ran at 40,000 a second on 500,000 accounts, with 3,600 contending client transactions or 45,000 procedures in flight, from 180 members. Each node was confined to three of its eight cores, while its tunnel kept the others. A stage lasted 60 s, not five minutes.
+
+| The other banks' excess p99, ms | 0.5.0, under the new driver | With [the cure](STORM) |
+| --- | --- | --- |
+| No storm | 89 | 55 |
+| Client transactions | 109 | 57 |
+| Procedures | 498 | 91 |
+| The storm's commits a second, in those two stages | 570; 17,921 | 645; 11,741 |
+
+The hosts were busier in the run of 0.5.0. In both runs some client transaction of the storm waited for the whole stage. Without a storm the leader took 1.8 of its three cores, so these voters were less starved than those on one machine, where 0.5.0 made others wait for seconds.
