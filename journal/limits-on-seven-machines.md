@@ -20,7 +20,7 @@ The simulator had shown no fault, since the test for one shaky host had been rep
 
 `bench hot-keys` ran at 40,000 a second on 500,000 accounts, with 3,600 contending client transactions or 45,000 procedures in flight, from 180 members. Each node was confined to three of its eight cores, while its tunnel kept the others. A stage lasted 60 s, not five minutes.
 
-| The other banks' excess p99, ms | 0.5.0, under the new driver | With [the cure](STORM) |
+| The other banks' excess p99, ms | 0.5.0, under the new driver | With [the cure](storm-on-starved-nodes.md) |
 | --- | --- | --- |
 | No storm | 89 | 55 |
 | Client transactions | 109 | 57 |
