@@ -122,6 +122,7 @@ Within each subject, the pages that describe the present design come first.
 
 | Page | Decision |
 | --- | --- |
+| [A storm on nodes that are short of processor time](storm-on-starved-nodes.md) | Storming identities share one rate of starts, which falls while other banks wait |
 | [Lost races](lost-races.md) | The losers on one key run again together, with their keys reserved |
 | [The retry storm](retry-storm.md) | Losers wait in a line for each key, and a round looks only at the fronts of the lines |
 | [A storm and its neighbours](crowded-leader.md) | The leader says how busy it is, and identities whose writes it must run wait at their own nodes |
@@ -321,3 +322,4 @@ Within each subject, the pages that describe the present design come first.
 | [Changed checks, a thirteenth review](reviews/review-of-changed-checks-thirteenth.md) | The same for the engine's new formats, the floor of a wait and the tests' compiler options |
 | [Changed checks, a fourteenth review](reviews/review-of-changed-checks-fourteenth.md) | The same for the client's stepped clock, the drills' several drivers and the engine in mid-upgrade |
 | [Changed checks, a fifteenth review](reviews/review-of-changed-checks-fifteenth.md) | The same for the hunt for races. Two cures were taken back |
+| [Changed checks, a sixteenth review](reviews/review-of-changed-checks-sixteenth.md) | The same for the faults at the limits. One storm had lost its conflicts |

@@ -151,7 +151,7 @@ class BenchIT {
 
   @Test
   void hotKeysAlsoContendsWithProceduresThatReadAndRewrite() {
-    JsonNode result = bench("hot-keys --rate 200 --contenders 4 --calls 5" + SMALL).result();
+    JsonNode result = bench("hot-keys --rate 200 --contenders 36 --calls 5" + SMALL).result();
 
     assertThat(result.at("/stages/procedures/storm_commits_per_s").isNumber()).isTrue();
     assertThat(result.at("/stages/procedures_100x/storm_commits_per_s").isNumber()).isTrue();
