@@ -116,6 +116,21 @@ A near voter whose recent round trips reach the far ones' now counts as decisive
 
 It costs the leader one more copy of each entry while a neighbour is late. `RelayTest.aNeighbourThatIsOftenLateIsNotLeftToAcknowledgeAtLeisure` has 20.4 ms with it, and 22.5 without.
 
+## All together, beside release 0.5.0
+
+Both clusters stayed up, and took `market-close --accounts 2000000 --seconds 24` in turn, each from its own driver and client. The build had all changes to the client, the lead, catching up and storms. The replicas' digests were not compared.
+The hosts of both eastern followers and of one central node withheld 30 to 55%. The leaders were on the one calm eastern machine, and stayed there.
+
+| Seed | 0.5.0: excess p50; p99, ms | Now | The ratios |
+| --- | --- | --- | --- |
+| 13004 | 42.3; 148 | 22.0; 74 | 0.52; 0.50 |
+| 13005 | 36.2; 150 | 24.3; 79 | 0.67; 0.52 |
+| 13006 | 43.7; 137 | 19.1; 57 | 0.44; 0.41 |
+
+**So the aim of 0.7 is met beside bad machines.** The leader served nearly all eastern writes, where that of 0.5.0 served two fifths.
+**It is missed for the median with calm eastern hosts,** where one earlier pair had 12.9; 93 and 10.6; 42, or 0.82 and 0.45. The other two pairs of that series met [a fault of the new rule for the lead](limits-on-seven-machines.md#a-leader-on-a-bad-machine).
+The goal of 8 and 25 ms is missed. What stands in the way is the six crossings, and the bad machines that a majority cannot do without.
+
 ## Wrong guesses
 
 - **"Each of 14 wake-ups waits for the host."** On most machines a wake-up is as quick as on the rig.

@@ -2,10 +2,9 @@ package io.tidemark.replica.flow;
 
 /**
  * For how long the writes of a stream may wait for each other, so that they share wake-ups and
- * messages. With cores to spare, a dense stream waits for
- * nothing. The busier the cores are, the longer the wait is, up to a part of what a commit takes. A
- * longer wait makes the node less busy, and is not counted in the commit's time, so it never feeds
- * itself (journal/stretched-beats.md).
+ * messages. With cores to spare, a dense stream waits for nothing. The busier the cores are, the
+ * longer the wait is, up to a part of what a commit takes. A longer wait makes the node less busy,
+ * and is not counted in the commit's time, so it never feeds itself (journal/stretched-beats.md).
  *
  * @param waitNanos zero if commits are too quick for any wait
  * @param stretchNanos what a node that is short of cores adds to it

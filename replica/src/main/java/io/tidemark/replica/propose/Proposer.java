@@ -438,8 +438,7 @@ public final class Proposer implements WriteFlow {
       electionBacklog.noteFull(nowNanos);
     }
     commitWaits = writeQueue.commitWaits();
-    gathering =
-        Gathering.of(writeQueue.leastCommitNanos(), host.loadPercent());
+    gathering = Gathering.of(writeQueue.leastCommitNanos(), host.loadPercent());
     dispatcher.hasCoresToSpare = gathering.sparePercent() > 0;
     inflight.askAgainIfDue();
     replica.consensus().setProposalsQueue(inflight.isQueuedOnTheLink());
