@@ -79,7 +79,7 @@ One run had that traffic on a million accounts, with 1.5 Gbit/s out of each regi
 | A western node that was emptied later | | 113 s | Its process stood still for 29% of the time. The copy of 5.4 GB took 51 s, and the backlog 48 |
 
 **So the limit of 90 s held only on the sound hosts in that run.** The higher ration had hardly applied. The returning east was nearest, so it set the round trip that commits were held against, though they went by the west. That is mended, and takes 14.1 s to 6.7 in the simulator.
-In a second run with that mended, on seed 128, **the east served after 40, 41 and 81 s,** the last on a host that withheld over a third. The emptied node served after 55 s.
+In a second run with that mended, on seed 128, **the east served after 40, 41 and 81 s,** the last on a host that withheld over a third. The emptied node served after 55 s, and no write waited over 0.5 s during the return or the copy.
 The flush is next: it is one thread for all tables with a history, and takes about 5 µs for such a transaction. That allows about 190,000 a second, or 40 s.
 
 ## The longest wait while a replica joins

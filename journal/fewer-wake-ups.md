@@ -127,9 +127,32 @@ The hosts of both eastern followers and of one central node withheld 30 to 55%. 
 | 13005 | 36.2; 150 | 24.3; 79 | 0.67; 0.52 |
 | 13006 | 43.7; 137 | 19.1; 57 | 0.44; 0.41 |
 
-**So the aim of 0.7 is met beside bad machines.** The leader served nearly all eastern writes, where that of 0.5.0 served two fifths.
+**So the aim of 0.7 is met beside bad machines.** The leader served nearly all eastern writes, where that of 0.5.0 served a third to three fifths.
 **It is missed for the median with calm eastern hosts,** where one earlier pair had 12.9; 93 and 10.6; 42, or 0.82 and 0.45. The other two pairs of that series met [a fault of the new rule for the lead](limits-on-seven-machines.md#a-leader-on-a-bad-machine).
 The goal of 8 and 25 ms is missed. What stands in the way is the six crossings, and the bad machines that a majority cannot do without.
+
+## The table again
+
+Commit `fe8b9342` was traced for 36 s on seed 1012, and its replicas' digests agreed. **Four of the seven hosts were bad, both central ones among them.** So this shows what is left when no majority can be made of sound machines. Its excess was 30; 97 ms, against a limit of 4.5 to 6.5.
+
+| Stage, in ms | The median write | The slowest 1% | Why |
+| --- | --- | --- | --- |
+| The driver and the client | 0.3 | 1.4 | |
+| To the node, and back to the bank | 4.6 | 27 | Nine in ten of the slowest were central banks on their own bad nodes |
+| Hand-offs and runs on that node | 1.8 | 14 | |
+| To the leader, and the watermark back | 2.1 | 19 | The leader served two fifths of the writes itself |
+| The leader's entry and its step | 2.8 | 2.8 | Entries were 2.2 ms apart, since commits queued |
+| **To a central voter and back, with its sync** | **15.5** | 27 | Both were bad |
+| The rest of the majority | 3.8 | 6.2 | It needs the other central voter, or the bad neighbour |
+
+| Cores, of 8 | Computing | In the tunnel | On disk | Withheld | Idle |
+| --- | --- | --- | --- | --- | --- |
+| The leader | 3.8 | 0.8 | 0.0 | 0.3 | 2.7 |
+| The two sound followers | 2.2 to 2.6 | 0.5 to 0.6 | 0.1 | 0.0 to 0.7 | 3.7 to 4.7 |
+| The four bad ones | 1.9 to 2.7 | 0.2 to 0.4 | 0.1 to 0.2 | 2.8 to 4.3 | 1.2 to 1.6 |
+
+Three of the bad nodes had 1.5% of the writes between them. **The fourth kept 22%, though central banks that wrote to the leader waited 21 ms less.** A far node is charged its distance once more for reads, so that choice is by design. It is the next thing to weigh.
+Applying the log alone takes about two cores, which is all that such a host gives. So less work after the commit would help a bad voter, where fewer wake-ups did not.
 
 ## Wrong guesses
 

@@ -15,12 +15,13 @@ In the second pair of runs at market close, the host of both releases' leaders b
 | 13003 | 18.7; 104 | **138; 1,841** |
 
 The simulator had shown no fault, since the test for one shaky host had been replaced by its opposite. That test is back, and a lasting share of pauses now counts as distance.
+On `fe8b9342`, freezing two eastern nodes put the lead on the third, whose host withheld two fifths. It left after 20 s, during an import, and did not move again in the two minutes of the peak that followed.
 
 ## A storm on hot keys
 
 `bench hot-keys` ran at 40,000 a second on 500,000 accounts, with 3,600 contending client transactions or 45,000 procedures in flight, from 180 members. Each node was confined to three of its eight cores, while its tunnel kept the others. A stage lasted 60 s, not five minutes.
 
-| The other banks' excess p99, ms | 0.5.0, under the new driver | With [the cure](storm-on-starved-nodes.md) |
+| The other banks' excess p99, ms | 0.5.0, under the new driver | With [the cure](storm-on-starved-nodes.md), shortly before `9303a1c4` |
 | --- | --- | --- |
 | No storm | 89 | 55 |
 | Client transactions | 109 | 57 |
