@@ -47,6 +47,11 @@ Three things still grew:
 I took the archive's growth for a fault at first. It holds about two retentions of log and four copies of the state, and each object twice, so it needed seven retentions to level off.
 After 55 minutes I made the twins of its pieces hard links, to save disk. The table counts them twice.
 
+## The end of that run
+
+It ended after 85 minutes, with no violation. **Its last half was not level.** The memory in use by `malloc` stayed at 537 MiB, but what it had freed and kept rose from 402 to 446, and the old generation from 432 to 464, which was not traced.
+One trim of the native heap then gave back 133 MiB. So `-XX:TrimNativeHeapInterval` is a third cure to time.
+
 ## Three nodes did not fit
 
 The run was meant to have three nodes for two hours. Two cores did not hold 3,000 or 1,500 writes a second with three. They held 1,000, with waits of 0.2 to 1 s, until a compile shared them.
