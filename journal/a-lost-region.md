@@ -79,6 +79,8 @@ Seven nodes had three cores each of a quiet 32-core machine, and an archive. `be
 Before, the east's feeds stood still for 4 s and then all went to one node. They were still there 13 s after the return. The gain in `recovery_s` is not shown.
 In the second run of the later build a central node led, so it was that region which was frozen. In that run and the third, **events were 1.4 and 1.5 s late for a moment after the return,** as feeds went back to nodes that served but had no idle core yet.
 
+A later run of `fe8b9342` on seven machines had the mended floor, on seed 1122. The hosts of two of the four withheld 29 and 44%. Its gap was 0.42 s, **`recovery_s` 22.5,** the longest wait 4.1 s, and events 0.30 s at p99. So the limit of 8 s is missed on such hosts, whatever the floor.
+
 ## What stands in the way
 
 - **The driver's floor was wrong** in all runs on seven machines, [by 28 ms](bugs/floor-counts-lost-voters.md). In the fourth, the longest wait of each tenth of a second was 140 to 190 ms from the sixth second on, for floors of 48 to 96. So a calm second may have come then. That is a reading of the timeline, and none of them has the mended floor.

@@ -129,7 +129,21 @@ The hosts of both eastern followers and of one central node withheld 30 to 55%. 
 
 **So the aim of 0.7 is met beside bad machines.** The leader served nearly all eastern writes, where that of 0.5.0 served a third to three fifths.
 **It is missed for the median with calm eastern hosts,** where one earlier pair had 12.9; 93 and 10.6; 42, or 0.82 and 0.45. The other two pairs of that series met [a fault of the new rule for the lead](limits-on-seven-machines.md#a-leader-on-a-bad-machine).
+**It is missed on [the noisy rig](noisy-rig.md),** where the aim is 0.6. That rig ties its banks to their nodes, so nothing here can help it much. In turn, on the seeds 88101 to 88103, release 0.5.0 had 21.8; 65, 16.3; 59 and 16.1; 59, and `fe8b9342` had 15.7; 56, 15.3; 57 and 15.2; 58. The host disturbed the first pair.
 The goal of 8 and 25 ms is missed. What stands in the way is the six crossings, and the bad machines that a majority cannot do without.
+
+## What it all cost on the quiet rig
+
+`bench rig --overload` ran in turn on the seeds 88201 to 88203, each build with its own driver. The hosts withheld next to nothing, no answer was wrong, and the lead did not move.
+
+| | 0.5.0 | `fe8b9342` |
+| --- | --- | --- |
+| Excess p50 at 90,000 a second, ms | 4.3, 4.2, 4.1 | 4.4, 4.0, 4.1 |
+| Excess p99 | 12.9, 12.6, 11.3 | 14.5, 12.1, 12.9 |
+| Capacity, thousands a second | 206, 225, 212 | **200, 200, 200** |
+| Offered 1.5 times as much: the worst-served banks' share | 1.01, 0.97, 0.96 | **0.86, 0.63, 0.96** |
+
+**The capacity is 3 to 11% lower, and overload looks worse.** That is every change since 0.5.0 together, and it has not been traced. The first suspects are that a busy neighbour now counts as decisive, and so syncs every entry, and the pace for storms. The admission of memory and the deleted mechanisms were never timed at this rate either.
 
 ## The table again
 

@@ -29,3 +29,15 @@ On `fe8b9342`, freezing two eastern nodes put the lead on the third, whose host 
 | The storm's commits a second, in those two stages | 570; 17,921 | 645; 11,741 |
 
 The hosts were busier in the run of 0.5.0. In both runs some client transaction of the storm waited for the whole stage. Without a storm the leader took 1.8 of its three cores, so these voters were less starved than those on one machine, where 0.5.0 made others wait for seconds.
+
+### Five minutes of each
+
+`fe8b9342` then ran the same storms for 300 s each, on seed 1416. The hosts of three nodes withheld a quarter or more. The lead did not move in those 16 minutes, once the new cluster had found the east.
+
+| Stage | The other banks' excess p99, ms | The storm's commits a second |
+| --- | --- | --- |
+| No storm | 42 | |
+| Client transactions | 45 | 454 |
+| Procedures | 55 | 10,075 |
+
+**That is within the limit of 300 ms,** but only about 20 contenders shared each key, and four voters with fewer cores [had 329](storm-on-starved-nodes.md#as-built). One client transaction of the storm waited 246 s, so contenders are not served fairly among themselves.

@@ -53,7 +53,7 @@ A leader on one core is no model of a starved machine. Its core thread, at nice 
 | **With the pace, 45 s** | 5; 57 | **21; 329** | 4,231 |
 
 That is just over the limit of 300 ms, and far from the aim of 1.2 times. The first 5 s had a wait p99 of 1.5 s, the next three spans 320 to 360 ms, and the last five 190 to 300, of which up to 90 are the distance.
-**Five minutes on seven voters were not run,** except in the model.
+[Five minutes on seven voters](limits-on-seven-machines.md#five-minutes-of-each), with three cores each, had 55 ms.
 
 Client transactions hurt far less, since the turnstiles already hold their replies. With 1,800 contenders of 180 members, p99 was 261 ms without a pace and 210 with the fifth variant. The driver's two cores made only 2,300 to 2,900 attempts a second, and the final rule was not run with them.
 
@@ -73,6 +73,6 @@ Client transactions hurt far less, since the turnstiles already hold their repli
 
 A flood of cheap writes from many identities still gets a share for each of them. A storm that starts takes about a second to be recognised on each node.
 
-**A follower's banks still lose commits under an overload of the rig,** and nothing here changes that. It was not measured again. By [the costs at the limit](overload-and-non-voters.md#non-voters), that follower spends 15 µs on each write of the cluster and 32 on each of its own, which are 28%.
+**A follower's banks still lose commits under an overload of the rig,** and nothing here changes that. It [may have got worse](fewer-wake-ups.md#what-it-all-cost-on-the-quiet-rig). By [the costs at the limit](overload-and-non-voters.md#non-voters), that follower spends 15 µs on each write of the cluster and 32 on each of its own, which are 28%.
 If the other nodes commit 1.5 times as much, it has time for 0.6 of its own. So the result depends on how much more the leader and the others can take, which fits the 0.74 to 1.06 that [have been seen](overload.md).
 Only slowing the other nodes for its sake would cure that, and then one slow follower would slow the cluster. A real client leaves such a node, and the rig's cannot.
